@@ -11,7 +11,7 @@ use silverbrook_types::{
     Committee, LaneError, MemberRegistry, ValidatorIndex, ValidatorSigner, VerificationError,
 };
 
-use crate::{Profile, ProofSystem};
+use crate::{Profile, ProofSystem, Tuning};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -32,6 +32,8 @@ pub struct Config {
     pub term_duration_ms: u64,
     /// Bound on the operations that wait for a batch.
     pub max_pending_operations: usize,
+    #[serde(skip)]
+    pub tuning: Tuning,
 }
 
 /// The keys and verifiers that the replica and its jobs use.
@@ -67,6 +69,7 @@ impl Default for Config {
             proof_timeout_ms: 1000,
             term_duration_ms: 3_600_000,
             max_pending_operations: 1 << 20,
+            tuning: Tuning::default(),
         }
     }
 }

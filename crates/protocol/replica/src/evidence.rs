@@ -4,11 +4,13 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use silverbrook_finality::{ProofError, ProofSystem, VerifiedProof};
+use silverbrook_types::limits::MAX_PROOF_BYTES;
 use silverbrook_types::{
-    Batch, Committee, Proposal, Signable, Signed, SignedProof, ValidatorIndex, version_1,
+    Batch, Committee, MemberRegistry, Proposal, Signable, Signed, SignedProof, ValidatorIndex,
+    version_1,
 };
 
-#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
 pub enum Evidence {
     /// Two blocks for one round, as release 1 recorded them.
     Version1Equivocation(Box<[Signed<version_1::Block>; 2]>),
@@ -24,6 +26,17 @@ impl Evidence {
             Self::Version1Equivocation(proposals) => proposals[0].signer,
             Self::Equivocation(proposals) => proposals[0].signer,
             Self::UnsoundProof { proof, .. } => proof.signer,
+        }
+    }
+
+    /// Whether it is within the limits of what a validator verifies.
+    pub(crate) fn is_well_formed(&self, members: &MemberRegistry) -> bool {
+        match self {
+            Self::Version1Equivocation(_) => false,
+            Self::Equivocation(_) => true,
+            Self::UnsoundProof { batch, proof } => {
+                proof.value.stark.len() <= MAX_PROOF_BYTES && batch.check_form(members).is_ok()
+            }
         }
     }
 

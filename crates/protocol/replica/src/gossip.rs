@@ -6,9 +6,11 @@ use std::collections::BTreeMap;
 use rand::rngs::StdRng;
 use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
+use silverbrook_peers::PeerTable;
 use silverbrook_types::limits::RETRY_INTERVAL_MS;
 use silverbrook_types::{Throttle, ValidatorIndex};
 
+use crate::monitor::ProbeResults;
 use crate::outbox::Outbox;
 use crate::settings::{Profile, ProfileTable, Settings};
 use crate::view::View;
@@ -21,6 +23,13 @@ const MAX_REPLY_CERTIFICATES: usize = 12;
 const ISOLATION_PROBE_COUNT: u32 = 10;
 /// A peer that answers a probe within this time is in the same site.
 const MAX_SITE_ROUND_TRIP_MS: u64 = 10;
+/// Rule L6: the peers with which a leader tests its link.
+const MAX_SAMPLE_SIZE: usize = 32;
+
+/// A later answer to a probe is not timely.
+pub fn get_probe_timeout_ms(settings: &Settings) -> u64 {
+    settings.leader_timeout_ms / 4
+}
 
 pub struct Gossip {
     profiles: ProfileTable,
@@ -29,6 +38,13 @@ pub struct Gossip {
     probe_times_ms: BTreeMap<ValidatorIndex, u64>,
     probe_timer: Throttle,
     timely_reply_ms: u64,
+    /// Rule L6: the timely replies so far, and the last time at which a peer said that it gets such.
+    timely_count: u64,
+    peer_timely_ms: u64,
+    /// Rule L1: this validator's response delay, the last that each peer has published, and the quorum's.
+    response_delay_ms: u32,
+    response_delays_ms: BTreeMap<ValidatorIndex, u32>,
+    quorum_delay_ms: u64,
     /// The probes since the last reply.
     unanswered_count: u32,
     /// Limits the certificates that each peer gets to those of an honest rate of exchanges.
@@ -53,6 +69,11 @@ impl Gossip {
             probe_times_ms: BTreeMap::new(),
             probe_timer: Throttle::default(),
             timely_reply_ms: 0,
+            timely_count: 0,
+            peer_timely_ms: 0,
+            response_delay_ms: 0,
+            response_delays_ms: BTreeMap::new(),
+            quorum_delay_ms: 0,
             unanswered_count: 0,
             repair_timers: BTreeMap::new(),
             published: None,
@@ -70,6 +91,7 @@ impl Gossip {
             (previous.standby_draw, previous.timely_reply_ms);
         self.profiles.continue_from(&previous.profiles);
         self.site = previous.site;
+        self.response_delays_ms.clone_from(&previous.response_delays_ms);
     }
 
     pub fn profiles(&self) -> &ProfileTable {
@@ -83,6 +105,16 @@ impl Gossip {
     /// The last time at which a probe was answered within a quarter of the leader timeout.
     pub fn timely_reply_ms(&self) -> u64 {
         self.timely_reply_ms
+    }
+
+    pub fn set_response_delay_ms(&mut self, delay_ms: u64) {
+        self.response_delay_ms = delay_ms.try_into().unwrap_or(u32::MAX);
+    }
+
+    /// The response delay of the slowest validator of the fastest quorum that is usable. While all
+    /// honest validators are usable, no claim can raise it above the slowest honest one's.
+    pub fn quorum_delay_ms(&self) -> u64 {
+        self.quorum_delay_ms
     }
 
     /// Whether peers have stopped answering, although their links are open.
@@ -122,6 +154,10 @@ impl Gossip {
         outbox: &mut Outbox,
     ) {
         self.profiles.set_profile(from, Some(status.profile));
+        self.response_delays_ms.insert(from, status.response_delay_ms);
+        if status.has_timely_probe {
+            self.peer_timely_ms = view.now.monotonic_ms;
+        }
         match kind {
             StatusKind::Update => return,
             StatusKind::Probe => self.send_status(view, from, StatusKind::Reply, outbox),
@@ -132,7 +168,8 @@ impl Gossip {
                 if view.now.since(probe_ms) <= MAX_SITE_ROUND_TRIP_MS {
                     self.site = self.site.min(status.site);
                 }
-                if view.now.since(probe_ms) <= view.settings.leader_timeout_ms / 4 {
+                if view.now.since(probe_ms) <= get_probe_timeout_ms(&view.settings) {
+                    self.timely_count += 1;
                     self.timely_reply_ms = view.now.monotonic_ms;
                 }
             }
@@ -152,6 +189,7 @@ impl Gossip {
 
     pub fn handle_tick(&mut self, view: &View, outbox: &mut Outbox) {
         if self.probe_timer.try_acquire(view.now, GOSSIP_INTERVAL_MS) {
+            self.update_quorum_delay(view);
             if self.unprobed.is_empty() {
                 self.unprobed = view.peers.usable().as_slice().to_vec();
                 self.unprobed.shuffle(&mut self.rng);
@@ -176,6 +214,37 @@ impl Gossip {
         }
     }
 
+    pub fn get_probe_results(&self, peers: &PeerTable) -> ProbeResults {
+        ProbeResults {
+            sample_size: peers.usable().as_slice().len().min(MAX_SAMPLE_SIZE) as u64,
+            timely_count: self.timely_count,
+            peer_timely_ms: self.peer_timely_ms,
+        }
+    }
+
+    /// Rule L6.
+    pub fn probe_sample(&mut self, view: &View, outbox: &mut Outbox) {
+        for peer in view.peers.usable().sample(&mut self.rng, MAX_SAMPLE_SIZE) {
+            // A late reply to an earlier probe must not count as a timely one to this.
+            self.probe_times_ms.entry(peer).or_insert(view.now.monotonic_ms);
+            self.send_status(view, peer, StatusKind::Probe, outbox);
+        }
+    }
+
+    fn update_quorum_delay(&mut self, view: &View) {
+        let claims =
+            self.response_delays_ms.iter().filter(|(peer, _)| view.peers.is_usable(**peer));
+        let mut delays_ms: Vec<_> = claims.map(|(_, &delay_ms)| delay_ms).collect();
+        delays_ms.push(self.response_delay_ms);
+        // A usable peer that has published nothing counts as prompt.
+        let usable_count = view.peers.usable().as_slice().len() + 1;
+        let spare_count = usable_count.saturating_sub(view.context.committee.quorum());
+        self.quorum_delay_ms = match delays_ms.len().checked_sub(spare_count + 1) {
+            Some(rank) => (*delays_ms.select_nth_unstable(rank).1).into(),
+            None => 0,
+        };
+    }
+
     fn send_status(&self, view: &View, to: ValidatorIndex, kind: StatusKind, outbox: &mut Outbox) {
         let status = Box::new(PeerStatus {
             certificates: view.consensus.get_certificates(),
@@ -184,6 +253,9 @@ impl Gossip {
             proved_height: view.finality.get_proved_height(),
             profile: self.profiles.own(),
             site: self.site,
+            response_delay_ms: self.response_delay_ms,
+            has_timely_probe: view.now.since(self.timely_reply_ms)
+                <= get_probe_timeout_ms(&view.settings),
         });
         outbox.send(to, Message::Status { status, kind });
     }

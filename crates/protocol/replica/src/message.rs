@@ -12,7 +12,7 @@ use silverbrook_types::{
     SignedRequest, Term, ValidatorIndex, Vote, deserialize_requests,
 };
 
-use crate::Profile;
+use crate::{Evidence, Profile};
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 #[expect(clippy::large_enum_variant, reason = "a message is moved once; boxing would allocate")]
@@ -74,6 +74,10 @@ pub enum Message {
     },
     HistoryRequest(Height),
     History(HistoryResponse),
+    /// The sender holds evidence against the leader of this term.
+    EvidenceAnnouncement(Term),
+    /// The answer to a `Pull`.
+    Evidence(Arc<Evidence>),
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -85,6 +89,10 @@ pub struct PeerStatus {
     pub profile: Profile,
     /// The lowest label that the sender has drawn or heard from a nearby peer (rule B1).
     pub site: u32,
+    /// The longest recent time for which the sender did not run, or waited for its disk (rule L1).
+    pub response_delay_ms: u32,
+    /// Whether the sender has just had a timely answer to a probe (rule L6).
+    pub has_timely_probe: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -105,6 +113,8 @@ pub enum Item {
     },
     Proof(BatchId),
     Report(ReportId),
+    /// Against the leader of this term.
+    Evidence(Term),
 }
 
 impl Message {
@@ -121,6 +131,7 @@ impl Message {
                 | Self::Report(_)
                 | Self::WatchedReport { .. }
                 | Self::History(_)
+                | Self::Evidence(_)
         )
     }
 
@@ -191,6 +202,9 @@ impl Message {
             Self::RejoinReply { .. } => "rejoin_reply",
             Self::HistoryRequest(_) => "history_request",
             Self::History(_) => "history",
+            Self::EvidenceAnnouncement(_) => "evidence_announcement",
+            Self::Pull(Item::Evidence(_)) => "evidence_request",
+            Self::Evidence(_) => "evidence_response",
         }
     }
 }

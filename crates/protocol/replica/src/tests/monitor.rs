@@ -2,7 +2,8 @@ use silverbrook_types::Round;
 
 use super::*;
 use crate::ComplaintReason::{self, *};
-use crate::monitor::{LeaderMonitor, Observation};
+use crate::Config;
+use crate::monitor::{LeaderMonitor, LinkAction, Observation, ProbeResults};
 
 struct Fixture {
     monitor: LeaderMonitor,
@@ -15,7 +16,7 @@ impl Fixture {
         let observation =
             Observation { can_observe: true, is_leader_usable: true, ..Observation::default() };
         Self {
-            monitor: LeaderMonitor::new(create_time(0), HOUR_MS),
+            monitor: LeaderMonitor::new(create_time(0), &Config::default()),
             observation,
             now: create_time(0),
         }
@@ -36,7 +37,7 @@ impl Fixture {
             self.now.monotonic_ms += 10;
             self.observation.timely_reply_ms = self.now.monotonic_ms;
             update(self);
-            Some((10 * step, self.monitor.check_leader(self.now, &SETTINGS, self.observation)?))
+            Some((10 * step, self.monitor.check_leader(self.now, &SETTINGS, &self.observation)?))
         })
     }
 
@@ -51,21 +52,33 @@ impl Fixture {
 
     /// One step of a pipeline with a batch every `interval_ms`, which is ordered at once, proved after
     /// `proof_ms` and finalized after `finality_ms`.
-    fn run_pipeline(
-        &mut self,
-        interval_ms: u64,
-        work_ms: u64,
-        (proof_ms, finality_ms): (u64, u64),
-    ) {
+    fn run_pipeline(&mut self, interval_ms: u64, cost: usize, (proof_ms, finality_ms): (u64, u64)) {
         let now_ms = self.now.monotonic_ms;
         let get_height = |age_ms| Height((now_ms - age_ms) / interval_ms);
         self.certify_round();
         if now_ms.is_multiple_of(interval_ms) {
-            self.monitor.append_batch(self.now, get_height(0), work_ms, 0);
+            self.monitor.append_batch(self.now, get_height(0), cost);
         }
         self.observation.ordered_height = get_height(0);
         self.observation.proved_height = get_height(proof_ms);
         self.observation.finalized_height = get_height(finality_ms);
+    }
+
+    /// Starts a term whose first proposal arrives at once.
+    fn enter_term(&mut self) {
+        self.monitor.start_term(self.now, &SETTINGS);
+        let observation = Observation { has_proposal: true, ..self.observation };
+        self.monitor.check_leader(self.now, &SETTINGS, &observation);
+    }
+
+    /// Returns the time until the first complaint, in a term whose batches take `finality_ms`.
+    fn run_term(&mut self, finality_ms: u64) -> Option<(u64, ComplaintReason)> {
+        self.enter_term();
+        (0..200).find_map(|period| {
+            let complaint =
+                self.wait_for_complaint(|fixture| fixture.run_pipeline(60, 0, (0, finality_ms)));
+            complaint.map(|(delay_ms, reason)| (10_000 * period + delay_ms, reason))
+        })
     }
 
     fn read_clock_ms(&self) -> u64 {
@@ -84,39 +97,38 @@ fn l2_unusable_leader_gets_a_complaint_at_once_except_after_a_start() {
 #[test]
 fn l2_silence_counts_only_while_a_batch_is_unfinalized() {
     let mut fixture = Fixture::create_idle();
-    fixture.monitor.append_batch(fixture.now, Height(1), 0, 0);
+    fixture.monitor.append_batch(fixture.now, Height(1), 0);
     assert_eq!(fixture.wait_for_complaint(|_| {}), Some((510, Silent)));
 }
 
 #[test]
-fn l3_deadline_allows_for_bounded_work_and_new_rounds_do_not_extend_it() {
-    for (work_ms, cost, expected_ms) in [(0, 0, 1010), (100, 3000, 1510), (500, 80_000, 2010)] {
+fn l3_proof_timeout_allows_for_bounded_cost_and_new_rounds_do_not_extend_it() {
+    for (cost, expected_ms) in [(0, 1020), (2500, 1520), (80_000, 3020)] {
         let mut fixture = Fixture::create_idle();
-        fixture.monitor.append_batch(fixture.now, Height(1), work_ms, cost);
-        assert_eq!(
-            fixture.wait_for_complaint(Fixture::certify_round),
-            Some((expected_ms, FinalityTimeout))
-        );
+        fixture.observation.ordered_height = Height(1);
+        fixture.monitor.append_batch(fixture.now, Height(1), cost);
+        let complaint = fixture.wait_for_complaint(Fixture::certify_round);
+        assert_eq!(complaint, Some((expected_ms, ProofTimeout)));
     }
 }
 
 #[test]
 fn l3_clocks_start_one_timeout_after_a_pause() {
     let mut fixture = Fixture::create_idle();
-    fixture.monitor.append_batch(fixture.now, Height(1), 0, 0);
+    fixture.monitor.append_batch(fixture.now, Height(1), 0);
     fixture.now.monotonic_ms += 3000;
-    assert_eq!(fixture.wait_for_complaint(Fixture::certify_round), Some((2020, FinalityTimeout)));
+    assert_eq!(fixture.wait_for_complaint(Fixture::certify_round), Some((2020, ProofTimeout)));
 }
 
 #[test]
 fn l1_each_term_has_a_whole_timeout_which_grows_only_after_eight_failures_until_a_success() {
     let mut fixture = Fixture::create_idle();
     for term in 1..=8 {
-        fixture.monitor.start_term(fixture.now, &SETTINGS);
+        fixture.enter_term();
         let expected_ms = if term < 8 { 1010 } else { 2010 };
         assert_eq!(
             fixture.wait_for_complaint(Fixture::receive_message),
-            Some((expected_ms, FinalityTimeout))
+            Some((expected_ms, SlowFinality))
         );
     }
     assert_eq!(fixture.wait_for_complaint(Fixture::certify_round), None);
@@ -137,37 +149,100 @@ fn l2_long_run_of_terms_without_a_certificate_is_rate_limited() {
 }
 
 #[test]
-fn l4_only_six_slow_or_unfair_leaders_in_a_row_get_a_complaint() {
-    for (finality_ms, expected_ms, expected) in
-        [(900, 4510, SlowFinality), (100, 10, OverdueReport)]
-    {
-        let mut fixture = Fixture::create_idle();
-        fixture.observation.is_leader_unfair = expected == OverdueReport;
-        for term in 1..=8 {
-            fixture.monitor.start_term(fixture.now, &SETTINGS);
-            let complaint =
-                fixture.wait_for_complaint(|fixture| fixture.run_pipeline(60, 0, (0, finality_ms)));
-            assert_eq!(complaint.map(|(_, reason)| reason), (term <= 6).then_some(expected));
-            assert!(
-                complaint.is_none_or(|(delay_ms, _)| delay_ms.abs_diff(expected_ms) <= 10),
-                "{complaint:?}"
-            );
-        }
+fn r3_only_six_unfair_leaders_in_a_row_get_a_complaint() {
+    let mut fixture = Fixture::create_idle();
+    for term in 1..=8 {
+        fixture.observation.is_leader_unfair = false;
+        fixture.enter_term();
+        fixture.observation.is_leader_unfair = true;
+        let complaint = fixture.wait_for_complaint(|fixture| fixture.run_pipeline(60, 0, (0, 100)));
+        assert_eq!(complaint, (term <= 6).then_some((10, OverdueReport)));
     }
 }
 
 #[test]
-fn l4_allows_for_the_work_of_a_batch_only_while_it_awaits_its_proof() {
+fn l4_two_trials_are_prompt_and_later_ones_back_off_until_they_are_forgotten() {
+    let mut fixture = Fixture::create_idle();
+    let delays_s: Vec<_> = (0..5).map(|_| fixture.run_term(900).unwrap().0 / 1000).collect();
+    assert_eq!(delays_s, [4, 4, 64, 300, 300]);
+    assert_eq!(fixture.run_term(100), None);
+    assert_eq!(fixture.run_term(900).map(|(delay_ms, _)| delay_ms / 1000), Some(4));
+}
+
+#[test]
+fn l4_slow_quorum_excuses_slow_votes_up_to_a_limit() {
+    for (quorum_delay_ms, finality_ms, is_excused) in
+        [(100, 900, false), (650, 2100, true), (60_000, 3900, true), (60_000, 4500, false)]
+    {
+        let mut fixture = Fixture::create_idle();
+        fixture.observation.quorum_delay_ms = quorum_delay_ms;
+        assert_eq!(fixture.run_term(finality_ms).is_none(), is_excused, "{quorum_delay_ms}");
+    }
+}
+
+#[test]
+fn l4_first_timeouts_start_when_a_quorum_has_entered_the_term() {
+    for (entry_ms, expected_ms) in [(100, 1110), (1400, 2410), (5000, 1510)] {
+        let mut fixture = Fixture::create_idle();
+        let start_ms = fixture.now.monotonic_ms;
+        fixture.monitor.start_term(fixture.now, &SETTINGS);
+        let complaint = fixture.wait_for_complaint(|fixture| {
+            fixture.receive_message();
+            fixture.observation.has_proposal = fixture.now.since(start_ms) >= entry_ms;
+        });
+        assert_eq!(complaint, Some((expected_ms, SlowFinality)));
+    }
+}
+
+#[test]
+fn l1_response_delay_is_the_recent_peak_of_ticks_and_writes() {
+    let mut fixture = Fixture::create_idle();
+    fixture.wait_for_complaint(|fixture| {
+        fixture.observation.awaited_sequence = Some(fixture.now.monotonic_ms / 100)
+    });
+    assert_eq!(fixture.monitor.get_response_delay_ms(), 89);
+    let observation = Observation { tick_delay_ms: 600, ..fixture.observation };
+    fixture.monitor.check_leader(fixture.now, &SETTINGS, &observation);
+    fixture.observation.awaited_sequence = None;
+    for expected_ms in [400, 200, 0] {
+        fixture.wait_for_complaint(|_| {});
+        assert_eq!(fixture.monitor.get_response_delay_ms(), expected_ms);
+    }
+}
+
+#[test]
+fn l6_leader_resigns_only_if_nearly_no_peer_answers_and_the_peers_hear_each_other() {
+    for (reply_count, are_peers_timely, expected_ms) in
+        [(3, true, Some(1030)), (4, true, None), (0, false, None)]
+    {
+        let mut fixture = Fixture::create_idle();
+        let start_ms = fixture.now.monotonic_ms;
+        let mut results = ProbeResults { sample_size: 32, ..ProbeResults::default() };
+        fixture.monitor.append_batch(fixture.now, Height(1), 0);
+        let resigned_ms = (0..300).find_map(|_| {
+            fixture.now.monotonic_ms += 10;
+            results.peer_timely_ms = u64::from(are_peers_timely) * fixture.now.monotonic_ms;
+            fixture.monitor.check_leader(fixture.now, &SETTINGS, &fixture.observation);
+            let action = fixture.monitor.check_link(fixture.now, &SETTINGS, results)?;
+            results.timely_count += reply_count;
+            (action == LinkAction::Resign).then_some(fixture.now.since(start_ms))
+        });
+        assert_eq!(resigned_ms, expected_ms);
+    }
+}
+
+#[test]
+fn l4_allows_for_the_cost_of_a_batch_only_while_it_awaits_its_proof() {
     let cases = [
         (0, (100, 450), None),
         (0, (850, 900), Some(SlowFinality)),
-        (250, (850, 900), None),
-        (250, (100, 900), Some(SlowFinality)),
+        (2500, (850, 900), None),
+        (2500, (100, 900), Some(SlowFinality)),
     ];
-    for (work_ms, times_ms, expected) in cases {
+    for (cost, times_ms, expected) in cases {
         let complaint = Fixture::create_idle()
-            .wait_for_complaint(|fixture| fixture.run_pipeline(60, work_ms, times_ms));
-        assert_eq!(complaint.map(|(_, reason)| reason), expected, "{work_ms}, {times_ms:?}");
+            .wait_for_complaint(|fixture| fixture.run_pipeline(60, cost, times_ms));
+        assert_eq!(complaint.map(|(_, reason)| reason), expected, "{cost}, {times_ms:?}");
     }
 }
 
@@ -176,7 +251,7 @@ fn l4_leader_cannot_raise_the_load_with_fewer_and_larger_batches() {
     for factor in [1, 2, 4] {
         let mut fixture = Fixture::create_idle();
         fixture.wait_for_complaint(|fixture| {
-            fixture.run_pipeline(60 * factor, 100 * factor, (0, 100))
+            fixture.run_pipeline(60 * factor, 1000 * factor as usize, (0, 100))
         });
         let load_ms = fixture.monitor.get_deadlines(&SETTINGS).load_ms;
         assert!((170..230).contains(&load_ms), "factor {factor}: {load_ms} ms");
@@ -207,17 +282,15 @@ fn l4_complaint_lapses_soon_after_a_long_slow_period() {
 }
 
 #[test]
-fn l3_batch_may_wait_for_earlier_ones_only_as_far_as_their_size_allows() {
-    for (work_ms, expected_ms) in [(0, 1010), (100, 2610), (1000, 5010)] {
+fn l3_batch_may_wait_for_earlier_ones_only_until_the_finality_timeout() {
+    for (cost, expected_ms) in [(0, 3010), (1000, 3210), (80_000, 5010)] {
         let (mut fixture, mut step) = (Fixture::create_idle(), 0);
-        // Batches without a QC would wait for votes, which L4 limits.
         fixture.observation.ordered_height = Height(20);
-        (1..=20).for_each(|height| {
-            fixture.monitor.append_batch(fixture.now, Height(height), work_ms, 0)
-        });
+        (1..=20).for_each(|height| fixture.monitor.append_batch(fixture.now, Height(height), cost));
         let complaint = fixture.wait_for_complaint(|fixture| {
             step += 1;
             fixture.certify_round();
+            fixture.observation.proved_height = Height(step / 50);
             fixture.observation.finalized_height = Height(step / 50);
         });
         assert_eq!(complaint, Some((expected_ms, FinalityTimeout)));
@@ -225,27 +298,23 @@ fn l3_batch_may_wait_for_earlier_ones_only_as_far_as_their_size_allows() {
 }
 
 #[test]
-fn l3_reverted_batch_is_not_owed_and_a_new_leader_gets_a_whole_deadline_for_an_old_one() {
+fn l3_reverted_batch_is_not_pending_and_a_new_leader_gets_a_whole_timeout_for_an_old_one() {
     let mut fixture = Fixture::create_idle();
-    (1..=2).for_each(|height| fixture.monitor.append_batch(fixture.now, Height(height), 0, 0));
+    (1..=2).for_each(|height| fixture.monitor.append_batch(fixture.now, Height(height), 0));
     for _ in 0..2 {
-        assert_eq!(
-            fixture.wait_for_complaint(Fixture::certify_round),
-            Some((1010, FinalityTimeout))
-        );
-        fixture.monitor.start_term(fixture.now, &SETTINGS);
+        fixture.enter_term();
+        assert_eq!(fixture.wait_for_complaint(Fixture::certify_round), Some((1010, ProofTimeout)));
     }
-    fixture.observation.certified_round = Round(1);
     fixture.monitor.revert_above(Height(0));
     assert_eq!(fixture.wait_for_complaint(|_| {}), None);
 }
 
 #[test]
-fn r3_clock_stops_in_a_stall_only_as_far_as_the_size_of_proposed_batches_allows() {
-    for (ordered_height, work_ms, expected_ms) in [(1, 100, 260), (1, 10, 870), (0, 100, 1210)] {
+fn r3_clock_stops_in_a_stall_only_if_a_batch_is_proposed() {
+    for (ordered_height, expected_ms) in [(1, 260), (0, 1220)] {
         let mut fixture = Fixture::create_idle();
         let start_ms = fixture.read_clock_ms();
-        fixture.monitor.append_batch(fixture.now, Height(1), work_ms, 0);
+        fixture.monitor.append_batch(fixture.now, Height(1), 1000);
         fixture.observation.ordered_height = Height(ordered_height);
         fixture.wait_for_complaint(Fixture::certify_round);
         assert_eq!(fixture.read_clock_ms() - start_ms, expected_ms);
@@ -258,7 +327,7 @@ fn r3_leader_with_rare_batches_cannot_stop_the_clock_for_more_than_half_of_the_t
     let start_ms = fixture.read_clock_ms();
     for _ in 0..6 {
         let complaint =
-            fixture.wait_for_complaint(|fixture| fixture.run_pipeline(1000, 1000, (2000, 2000)));
+            fixture.wait_for_complaint(|fixture| fixture.run_pipeline(1000, 10_000, (2000, 2000)));
         assert_eq!(complaint, None);
     }
     assert!((28_000..30_000).contains(&(fixture.read_clock_ms() - start_ms)));
@@ -267,7 +336,7 @@ fn r3_leader_with_rare_batches_cannot_stop_the_clock_for_more_than_half_of_the_t
 #[test]
 fn l3_leader_is_not_blamed_while_no_peer_answers_promptly() {
     let mut fixture = Fixture::create_idle();
-    fixture.monitor.append_batch(fixture.now, Height(1), 0, 0);
+    fixture.monitor.append_batch(fixture.now, Height(1), 0);
     assert_eq!(
         fixture.wait_for_complaint(|fixture| fixture.observation.timely_reply_ms = 10_000),
         None
@@ -276,15 +345,15 @@ fn l3_leader_is_not_blamed_while_no_peer_answers_promptly() {
 }
 
 #[test]
-fn l3_each_proposal_has_its_own_deadline() {
+fn l4_each_proposal_has_its_own_timeout() {
     let mut fixture = Fixture::create_idle();
     fixture.observation.has_proposal = true;
     assert_eq!(fixture.wait_for_complaint(Fixture::certify_round), None);
-    assert_eq!(fixture.wait_for_complaint(Fixture::receive_message), Some((1010, FinalityTimeout)));
+    assert_eq!(fixture.wait_for_complaint(Fixture::receive_message), Some((1010, SlowFinality)));
 }
 
 #[test]
-fn l2_disk_counts_as_blocked_after_one_long_write_but_not_after_a_pause_or_many_writes() {
+fn l6_disk_counts_as_blocked_after_one_long_write_but_not_after_a_pause_or_many_writes() {
     let mut fixture = Fixture::create_idle();
     let is_blocked = |Fixture { monitor, .. }: &Fixture| {
         monitor.is_disk_blocked(&monitor.get_deadlines(&SETTINGS))
@@ -293,7 +362,7 @@ fn l2_disk_counts_as_blocked_after_one_long_write_but_not_after_a_pause_or_many_
         fixture.observation.awaited_sequence = Some(fixture.now.monotonic_ms / 3000)
     });
     fixture.now.monotonic_ms += 60_000;
-    fixture.monitor.check_leader(fixture.now, &SETTINGS, fixture.observation);
+    fixture.monitor.check_leader(fixture.now, &SETTINGS, &fixture.observation);
     assert!(!is_blocked(&fixture));
     fixture.wait_for_complaint(|_| {});
     assert!(is_blocked(&fixture));

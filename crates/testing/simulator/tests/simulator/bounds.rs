@@ -63,6 +63,7 @@ fn run_kinds(
         run_scenario(&scenario)
             .unwrap_or_else(|violation| panic!("{kind:?}, seed {seed}: {violation}"))
     };
+    let first_seed = seeds.start;
     let seeds = || seeds.clone().into_par_iter();
     let fault_free: Vec<_> =
         seeds().map(|seed| [false, true].map(|is_sharded| run(None, seed, is_sharded))).collect();
@@ -77,7 +78,7 @@ fn run_kinds(
         let runs = seeds().map(|seed| Run {
             seed,
             report: run(Some(kind), seed, is_sharded),
-            fault_free: fault_free[seed as usize][usize::from(is_sharded)].clone(),
+            fault_free: fault_free[(seed - first_seed) as usize][usize::from(is_sharded)].clone(),
         });
         (kind, runs.collect())
     };
@@ -155,14 +156,11 @@ fn leaders_that_fail_late_keep_the_settled_limits() {
     assert_eq!(failures.collect::<Vec<_>>(), [""; 0]);
 }
 
-// A known failure: each of the three stalls for its deadline of 1.6 s.
 #[test]
-#[should_panic(expected = "NoStall")]
 fn three_faulty_leaders_in_a_row_stall_the_ledger_for_at_most_five_seconds() {
     run_kinds(&[Kind::BadPipelining], 10..11, 64);
 }
 
-// A known failure with `FUZZ_FACTOR=4`, on the seed of the previous test. The default seeds pass.
 #[test]
 fn five_faulty_of_sixteen_replace_no_honest_leader_and_leave_evidence_or_bans() {
     let mut failures = Vec::new();

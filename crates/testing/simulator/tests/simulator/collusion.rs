@@ -75,7 +75,6 @@ fn honest_successor_of_a_faulty_leader_keeps_its_term() {
 }
 
 #[test]
-#[ignore = "known failure: colluders replace an honest leader on this seed, 1 of 300"]
 fn honest_successor_keeps_its_term_while_a_voter_catches_up_past_silent_peers() {
     assert_no_honest_leader_is_replaced(Kind::Colluding, 208);
 }

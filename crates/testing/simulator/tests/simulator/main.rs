@@ -9,6 +9,7 @@ mod epochs;
 mod faults;
 mod fuzz;
 mod gates;
+mod leaders;
 mod model_check;
 mod overload;
 mod pipelining;

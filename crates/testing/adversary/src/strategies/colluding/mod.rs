@@ -156,6 +156,7 @@ impl Strategy for Colluding {
             && parameters.claimed_timeout_ms > 0
         {
             let claimed_ms = parameters.claimed_timeout_ms as u32;
+            status.response_delay_ms = claimed_ms;
             status.profile = Profile {
                 prover_thread_count: u16::MAX,
                 is_prover_warm: true,

@@ -1,0 +1,120 @@
+//! The parameters of leader replacement, and the timeouts that follow from them.
+
+use serde::Deserialize;
+
+/// A field that ends in `_percent` and limits a time is a share of the leader timeout `T`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct ReplacementTuning {
+    /// L2: the longest time without a message from a leader that has pending work, beyond a quarter of the allowance.
+    pub silence_percent: u64,
+    /// L3: the time that a batch may wait for its finality, beyond the allowance.
+    pub finality_percent: u64,
+    /// L4: the time that a quorum may take to enter a term.
+    pub entry_percent: u64,
+    /// L4: a batch is late once it has waited this long for votes, or this long in all.
+    pub late_votes_percent: u64,
+    pub late_batch_percent: u64,
+    /// L4: batches may be late for this much longer than they are timely.
+    pub slow_period_percent: u64,
+    /// L4: the number of recent trials from which each further one is delayed.
+    pub prompt_trial_count: u32,
+    /// R3: the same for leaders that omit requests.
+    pub prompt_omission_count: u32,
+    /// L4: the period without a trial after which one trial is forgotten.
+    pub trial_memory_ms: u64,
+    /// L1: a batch waits for the slowest voter of a quorum up to this many times.
+    pub quorum_delay_factor: u64,
+    /// L1: the cost of a batch that adds a millisecond to the allowance, and the largest allowance.
+    pub cost_per_allowance_ms: u64,
+    pub max_allowance_percent: u64,
+    /// L1: `T` grows after each run of this many terms that finalize nothing.
+    pub terms_per_backoff: u64,
+    /// R3: the leader's clock stops once no batch has arrived for this long...
+    pub clock_stall_percent: u64,
+    /// ...and may be stopped for this much longer than it runs.
+    pub clock_stopped_percent: u64,
+    /// L6: a leader resigns once one of its writes has taken this long.
+    pub write_percent: u64,
+    /// L6: it tests its link while work has been pending for this long, and resigns after this many
+    /// tests in a row in which under this share of the probes had a timely answer.
+    pub link_check_percent: u64,
+    pub link_failure_count: u32,
+    pub link_reply_percent: u64,
+    /// L6: the load from which it does not test its link.
+    pub link_load_percent: u64,
+}
+
+impl Default for ReplacementTuning {
+    fn default() -> Self {
+        Self {
+            silence_percent: 50,
+            finality_percent: 300,
+            entry_percent: 150,
+            late_votes_percent: 50,
+            late_batch_percent: 75,
+            slow_period_percent: 400,
+            prompt_trial_count: 2,
+            prompt_omission_count: 6,
+            trial_memory_ms: 300_000,
+            quorum_delay_factor: 4,
+            cost_per_allowance_ms: 5,
+            max_allowance_percent: 200,
+            terms_per_backoff: 8,
+            clock_stall_percent: 25,
+            clock_stopped_percent: 300,
+            write_percent: 400,
+            link_check_percent: 50,
+            link_failure_count: 2,
+            link_reply_percent: 12,
+            link_load_percent: 60,
+        }
+    }
+}
+
+/// The limit of each timer at one time, before the backoff of trials.
+#[derive(Clone, Copy, Debug)]
+pub struct Timeouts {
+    pub silence_ms: u64,
+    pub proof_ms: u64,
+    pub finality_ms: u64,
+    pub entry_ms: u64,
+    pub certificate_ms: u64,
+    pub late_votes_ms: u64,
+    pub late_batch_ms: u64,
+    pub slow_period_ms: u64,
+    pub clock_stall_ms: u64,
+    pub clock_stopped_ms: u64,
+    pub write_ms: u64,
+    pub link_check_ms: u64,
+    pub link_load_ms: u64,
+}
+
+impl ReplacementTuning {
+    /// `response_delay_ms` is that of the slowest validator of the fastest quorum.
+    pub(super) fn compute_timeouts(
+        &self,
+        deadlines: &silverbrook_mempool::Deadlines,
+        response_delay_ms: u64,
+    ) -> Timeouts {
+        let (timeout_ms, allowance_ms) = (deadlines.timeout_ms, deadlines.allowance_ms);
+        let scale = |percent: u64| timeout_ms * percent / 100;
+        let quorum_ms = self.quorum_delay_factor * response_delay_ms.min(timeout_ms);
+        let step_ms = timeout_ms.max(quorum_ms);
+        Timeouts {
+            silence_ms: scale(self.silence_percent) + allowance_ms / 4,
+            proof_ms: step_ms + allowance_ms,
+            finality_ms: scale(self.finality_percent) + allowance_ms + quorum_ms,
+            entry_ms: scale(self.entry_percent).max(quorum_ms),
+            certificate_ms: step_ms + allowance_ms.min(timeout_ms),
+            late_votes_ms: scale(self.late_votes_percent).max(quorum_ms) + deadlines.load_ms / 4,
+            late_batch_ms: scale(self.late_batch_percent).max(quorum_ms) + allowance_ms,
+            slow_period_ms: scale(self.slow_period_percent),
+            clock_stall_ms: scale(self.clock_stall_percent),
+            clock_stopped_ms: scale(self.clock_stopped_percent),
+            write_ms: scale(self.write_percent),
+            link_check_ms: scale(self.link_check_percent),
+            link_load_ms: scale(self.link_load_percent),
+        }
+    }
+}

@@ -1,0 +1,70 @@
+//! A leader is replaced for what it controls, and not for slow voters. All times are simulated.
+
+use silverbrook_adversary::Kind;
+use silverbrook_replica::ComplaintReason;
+use silverbrook_simulator::{Case, CaseOptions, Fault, Scenario};
+
+use crate::support::check_seeds;
+
+const ONSET_MS: u64 = 4000;
+
+/// Three of ten validators crash, so every quorum needs one that runs for 50 ms after each pause.
+fn create_slow_voter(seed: u64, pause_ms: u64) -> Scenario {
+    let mut scenario = Scenario::new(seed, 10);
+    let (leaders, end_ms) = (scenario.list_leaders(), ONSET_MS + 25_000);
+    let crashes = leaders[2..5].iter().map(|&machine| (ONSET_MS, Fault::Crash(machine)));
+    let pause = Fault::Pause { machine: leaders[9], duration_ms: pause_ms };
+    let start_times_ms = (ONSET_MS..end_ms).step_by(pause_ms as usize + 50);
+    scenario.faults =
+        crashes.chain(start_times_ms.map(|time_ms| (time_ms, pause.clone()))).collect();
+    (scenario.workload.measure_from_ms, scenario.workload.end_ms) = (ONSET_MS, end_ms);
+    scenario.workload.only_machine = Some(leaders[1]);
+    scenario
+}
+
+#[test]
+fn slow_voter_that_every_quorum_needs_replaces_no_leader() {
+    for pause_ms in [300, 450, 650] {
+        check_seeds(
+            4,
+            |seed| create_slow_voter(seed, pause_ms),
+            |_, report| report.term == 0 && report.get_percentile_ms(50) > pause_ms,
+        );
+    }
+}
+
+#[test]
+fn slow_voter_that_the_quorum_delay_omits_causes_at_most_two_trials() {
+    let create_scenario = |seed| {
+        let mut scenario = create_slow_voter(seed, 450);
+        scenario.config.tuning.replacement.quorum_delay_factor = 0;
+        scenario
+    };
+    check_seeds(4, create_scenario, |_, report| (1..=2).contains(&report.honest_replacement_count));
+}
+
+#[test]
+fn evidence_against_a_leader_that_sends_junk_proofs_replaces_it_within_a_second() {
+    let create_scenario = |seed| {
+        let mut scenario = Scenario::new(seed, 64).with_adversaries(Kind::JunkProofs, ONSET_MS);
+        scenario.workload.end_ms = ONSET_MS + 2000;
+        scenario.with_faulty_leaders(1)
+    };
+    check_seeds(4, create_scenario, |_, report| {
+        report.term == 1 && report.term_starts_ms[0] <= ONSET_MS + 1000
+    });
+}
+
+#[test]
+fn leader_with_a_lossy_link_resigns_within_one_and_a_half_seconds() {
+    let options =
+        CaseOptions { large_machines: Some(8), onset: 4, duration: 3, ..CaseOptions::new(40) };
+    check_seeds(
+        4,
+        |seed| Case::LossyLeader.create_scenario(&options, seed),
+        |_, report| {
+            (report.term, report.find_main_complaint()) == (1, Some(ComplaintReason::Resigned))
+                && report.term_starts_ms[0] <= ONSET_MS + 1500
+        },
+    );
+}
