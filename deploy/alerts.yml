@@ -68,7 +68,7 @@ groups:
           summary: "{{ $labels.instance }} sees a finalized timestamp ahead of the validators' clocks"
           action: "No transfer is saved until the clocks reach it. Have every member check its clock."
       - alert: SilverbrookValidatorCannotVote
-        expr: silverbrook_problem{kind=~"blocked|banned"} > 0
+        expr: silverbrook_problem{kind=~"blocked|banned|paused"} > 0
         for: 30s
         labels:
           severity: critical
@@ -84,7 +84,7 @@ groups:
           summary: "{{ $labels.instance }} lacks {{ $value }} finalized heights"
           action: "No member may delete its data now. If the count does not fall, restore a backup."
       - alert: SilverbrookPeerMisconfigured
-        expr: silverbrook_problem{kind=~"peer_wrong_clock|peer_duplicate_key|peer_banned"} > 0
+        expr: silverbrook_problem{kind=~"peer_wrong_clock|peer_duplicate_key|peer_banned|peer_paused"} > 0
         for: 10m
         labels:
           severity: warning

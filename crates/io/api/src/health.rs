@@ -35,6 +35,7 @@ pub enum DiagnosisKind {
     LedgerTimeAhead,
     Blocked,
     Banned,
+    Paused,
     NoQuorum,
     Booting,
     Recovering,
@@ -49,6 +50,7 @@ pub enum DiagnosisKind {
     PeerDuplicateKey,
     PeerWrongClock,
     PeerBanned,
+    PeerPaused,
     AdminKeyNotice,
 }
 
@@ -66,8 +68,8 @@ pub struct ImpairedValidator {
     pub description: String,
 }
 
-/// `missing`, `banned`, `unresponsive` and `duplicate_key` are observed. The other faults are what
-/// the validator reports about itself.
+/// `missing`, `banned`, `paused`, `unresponsive` and `duplicate_key` are observed. The other faults
+/// are what the validator reports about itself.
 #[derive(
     Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema, EnumIter, IntoStaticStr,
 )]
@@ -76,7 +78,10 @@ pub struct ImpairedValidator {
 pub enum ValidatorFault {
     /// It has no link to this validator.
     Missing,
+    /// It sent a message that no honest validator sends.
     Banned,
+    /// It exceeded its rate of messages, so its link is not read for up to a minute.
+    Paused,
     /// It is connected, but sends no health report.
     Unresponsive,
     /// Two processes use its key, and keep replacing each other's links.

@@ -34,8 +34,9 @@ pub struct Observations {
     pub quorum: usize,
     pub leader_timeout_ms: u64,
     pub state: ReportedState,
-    /// Includes the muted peers, whose reports are not read.
     pub banned: Vec<ValidatorIndex>,
+    /// The peers whose links are not read because of their rate of messages (rule B4), and not of a ban.
+    pub paused: Vec<ValidatorIndex>,
     /// The validators that were seen as two processes.
     pub duplicated: Vec<ValidatorIndex>,
 }
@@ -141,14 +142,17 @@ impl Assessment<'_> {
         validator: ValidatorIndex,
         status: &NodeStatus,
     ) -> Option<ImpairedValidator> {
-        let Observations { now, names, state, banned, duplicated, .. } = self.observations;
+        let Observations { now, names, state, banned, paused, duplicated, .. } = self.observations;
         let mut faults = FaultList::default();
         let is_own = validator == status.validator;
         let is_banned = banned.contains(&validator)
             || is_own && self.is_confirmed(|message| message.suspicion.is_banned);
+        let is_paused = paused.contains(&validator)
+            || is_own && self.is_confirmed(|message| message.suspicion.is_paused);
         let has_duplicate_key = duplicated.contains(&validator)
             || is_own && self.exchange.list_duplicate_reporters(*now).len() > self.get_max_faulty();
         faults.push_if(is_banned, ValidatorFault::Banned, "banned");
+        faults.push_if(is_paused, ValidatorFault::Paused, "paused");
         faults.push_if(
             has_duplicate_key,
             ValidatorFault::DuplicateKey,
@@ -173,7 +177,7 @@ impl Assessment<'_> {
         } else {
             let is_connected = self.exchange.is_connected(validator);
             faults.push_if(
-                is_connected && !is_banned,
+                is_connected && !is_banned && !is_paused,
                 ValidatorFault::Unresponsive,
                 "unresponsive",
             );

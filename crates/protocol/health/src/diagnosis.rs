@@ -130,10 +130,18 @@ impl<'a> Diagnoser<'a> {
         }
         if self.has_own_fault(ValidatorFault::Banned) {
             let message = format!(
-                "Banned: {} validators ignore this one for invalid or excessive messages.",
+                "Banned: {} validators ignore this one for invalid messages.",
                 self.assessment.list_reporters(|message| message.suspicion.is_banned).len()
             );
             self.add_critical(DiagnosisKind::Banned, message);
+        }
+        if self.has_own_fault(ValidatorFault::Paused) {
+            let message = format!(
+                "Paused: {} validators have stopped reading this one's messages for up to a minute, \
+                 because it exceeded its rate. Check this host's CPU and network.",
+                self.assessment.list_reporters(|message| message.suspicion.is_paused).len()
+            );
+            self.add_critical(DiagnosisKind::Paused, message);
         }
         if state.is_disk_low {
             let message = format!(
@@ -275,7 +283,7 @@ impl<'a> Diagnoser<'a> {
     }
 
     fn check_peers(&mut self) {
-        use ValidatorFault::{Banned, ClockAhead, ClockBehind, DuplicateKey};
+        use ValidatorFault::{Banned, ClockAhead, ClockBehind, DuplicateKey, Paused};
         for (kind, faults, summary) in [
             (
                 DiagnosisKind::PeerDuplicateKey,
@@ -290,7 +298,12 @@ impl<'a> Diagnoser<'a> {
             (
                 DiagnosisKind::PeerBanned,
                 &[Banned],
-                "Another validator is banned for invalid or excessive messages.",
+                "Another validator is banned for invalid messages.",
+            ),
+            (
+                DiagnosisKind::PeerPaused,
+                &[Paused],
+                "Another validator's link is paused, because it exceeded its rate of messages.",
             ),
         ] {
             let peers =
@@ -313,6 +326,7 @@ impl<'a> Diagnoser<'a> {
                     }
                     DiagnosisKind::Blocked => Some("this validator is blocked"),
                     DiagnosisKind::Banned => Some("this validator is banned"),
+                    DiagnosisKind::Paused => Some("this validator's links are paused"),
                     DiagnosisKind::NoQuorum => Some("work is waiting for a quorum"),
                     _ => None,
                 }

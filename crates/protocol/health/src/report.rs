@@ -49,5 +49,6 @@ pub enum VotingPhase {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Suspicion {
     pub is_banned: bool,
+    pub is_paused: bool,
     pub has_duplicate_key: bool,
 }

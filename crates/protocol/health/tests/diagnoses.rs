@@ -112,6 +112,7 @@ impl Cluster {
             leader_timeout_ms: 1000,
             state: *state,
             banned: list_suspects(suspicion.is_banned),
+            paused: list_suspects(suspicion.is_paused),
             duplicated: list_suspects(suspicion.has_duplicate_key),
         };
         let mut status = status.clone();
@@ -269,12 +270,24 @@ fn clocks_that_all_step_ahead_and_return_are_named() {
 #[test]
 fn validator_learns_of_its_duplicate_key_and_its_ban_from_enough_peers() {
     let mut cluster = Cluster::new();
-    let suspicion = Suspicion { is_banned: true, has_duplicate_key: true };
+    let suspicion = Suspicion { is_banned: true, is_paused: false, has_duplicate_key: true };
     cluster.validators[5..].iter_mut().for_each(|peer| peer.suspicion = suspicion);
     cluster.expect_diagnoses(0, &[], &[DuplicateKey]);
     cluster.validators[4].suspicion = suspicion;
     assert!(!cluster.expect_diagnoses(0, &[DuplicateKey, Banned], &[]).can_vote);
     assert_mentions(&cluster.expect_diagnoses(4, &[], &[PeerDuplicateKey, PeerBanned]), "Ash");
+}
+
+#[test]
+fn paused_validator_is_not_reported_as_banned() {
+    let mut cluster = Cluster::new();
+    cluster.validators[5..].iter_mut().for_each(|peer| peer.suspicion.is_paused = true);
+    cluster.expect_diagnoses(0, &[], &[]);
+    cluster.validators[4].suspicion.is_paused = true;
+    assert!(!cluster.expect_diagnoses(0, &[Paused], &[]).can_vote);
+    let status = cluster.expect_diagnoses(4, &[], &[PeerPaused]);
+    assert_mentions(&status, "Ash");
+    assert_eq!(status.validators.banned, []);
 }
 
 #[test]
@@ -355,13 +368,13 @@ proptest! {
     #[test]
     fn two_faulty_peers_cannot_cause_a_critical_diagnosis_or_implicate_an_honest_validator(
         [unix_ms, monotonic_ms, echo_ms, height] in [(); 4].map(|()| generate_number()),
-        [is_banned, has_duplicate_key, is_stalled] in any::<[bool; 3]>(),
+        [is_banned, is_paused, has_duplicate_key, is_stalled] in any::<[bool; 4]>(),
     ) {
         let mut cluster = Cluster::new();
         cluster.exchange_reports();
         let state = ReportedState { is_stalled, ..Default::default() };
         let report = Report { state, finalized_height: Height(height) };
-        let suspicion = Suspicion { is_banned, has_duplicate_key };
+        let suspicion = Suspicion { is_banned, is_paused, has_duplicate_key };
         let message = Message { report, suspicion, unix_ms, monotonic_ms, echo_ms: Some(echo_ms) };
         (5..7).for_each(|from| cluster.deliver_message(ValidatorIndex(from), 0, message));
 

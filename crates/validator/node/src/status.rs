@@ -3,7 +3,6 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use itertools::Itertools;
 use parking_lot::{Mutex, RwLock};
 use silverbrook_api::{DiskUsage, Heights, HistoryGap, NodeStatus, STALL_THRESHOLD_MS, build};
 use silverbrook_health::{Observations, ReportExchange, ReportedState, VotingPhase, assess_health};
@@ -158,7 +157,9 @@ pub(crate) fn collect_observations(handles: &Handles) -> Observations {
     let get_name = |validator: ValidatorIndex| {
         (validator, latest.descriptor.members[validator.as_usize()].name.clone())
     };
-    let muted = handles.network.list_muted_peers();
+    // A ban mutes the link too.
+    let mut paused = handles.network.list_muted_peers();
+    paused.retain(|peer| !view.status.banned_validators.contains(peer));
     let mut pool_stalls = handles.blocking_pools.iter().filter_map(BlockingPool::get_stall_start);
     Observations {
         is_pool_blocked: pool_stalls.any(is_blocked),
@@ -172,7 +173,8 @@ pub(crate) fn collect_observations(handles: &Handles) -> Observations {
         quorum,
         leader_timeout_ms: view.status.leader_timeout_ms,
         state,
-        banned: muted.into_iter().chain(view.status.banned_validators).sorted().dedup().collect(),
+        banned: view.status.banned_validators,
+        paused,
         duplicated: handles.network.list_duplicated_validators(),
     }
 }

@@ -82,6 +82,10 @@ struct Service {
     peers: watch::Receiver<PeerTable>,
     /// The last value of `aggregated_height` that the scheduler knows.
     known_height: Option<Height>,
+    /// The finalized head at the start, up to which the scheduler does not know the batches' ages.
+    initial_head: FinalizedHead,
+    /// The timestamp of the first of those batches that the aggregate lacks.
+    inherited_timestamp_ms: Option<u64>,
     /// When the last job ended, while its proving keys are still cached.
     idle_since: Option<Instant>,
     job_sender: Sender<JobResult>,
@@ -122,11 +126,12 @@ fn run_scheduler(handles: Arc<Handles>, inbox: &mut Inbox) -> Result<(), NodeErr
     let mut peers = handles.driver.subscribe_peers();
     let table = peers.borrow_and_update().clone();
     let validator_count = table.validator_count();
+    let initial_head = *handles.finalized_head.borrow();
     let scheduler = Scheduler::new(
         get_time(handles.started_at).monotonic_ms,
         table,
         config.threads.get_prover_count().try_into().unwrap_or(u16::MAX),
-        history.get_position(handles.finalized_head.borrow().height),
+        history.get_position(initial_head.height),
         rand::random(),
     )
     .with_leaf_length(history.leaf_length)
@@ -141,6 +146,8 @@ fn run_scheduler(handles: Arc<Handles>, inbox: &mut Inbox) -> Result<(), NodeErr
         colluder: None,
         peers,
         known_height: None,
+        initial_head,
+        inherited_timestamp_ms: None,
         idle_since: None,
         job_sender,
         job_results,
@@ -187,10 +194,30 @@ impl Service {
                 let (span, bytes) = (Span::from_origin(history.get_position(height)), bytes.into());
                 scheduler.handle_stored_aggregate(now_ms, RangeProof { span, bytes });
             }
+            self.inherited_timestamp_ms = self.find_inherited_timestamp_ms();
         }
-        let requested_height = handles.aggregation.requested_height.load(Ordering::Relaxed);
-        scheduler.handle_flush_request(history.get_position(Height(requested_height)));
+        let requested_height = self.handles.aggregation.requested_height.load(Ordering::Relaxed);
+        self.scheduler.handle_flush_request(self.history.get_position(Height(requested_height)));
         Ok(())
+    }
+
+    /// `None` if the aggregate covers `initial_head`, whose timestamp stands in for an unreadable batch.
+    fn find_inherited_timestamp_ms(&self) -> Option<u64> {
+        let height = self.known_height.unwrap_or_default().next();
+        (height <= self.initial_head.height).then(|| {
+            let batch = self.handles.storage.read_batch(height);
+            batch.map_or(self.initial_head.timestamp_ms, |batch| batch.header().timestamp_ms)
+        })
+    }
+
+    /// The scheduler's lag starts with this process, because downtime shows no shortage of capacity.
+    fn get_lag_ms(&self) -> u64 {
+        let (now, clock) =
+            (get_time(self.handles.started_at), self.handles.identity.epochs.get_clock());
+        let inherited_ms = self
+            .inherited_timestamp_ms
+            .map_or(0, |timestamp_ms| now.unix_ms.saturating_sub(clock.to_unix_ms(timestamp_ms)));
+        self.scheduler.get_lag_ms(now.monotonic_ms).max(inherited_ms)
     }
 
     fn publish_state(&self) {
@@ -200,8 +227,7 @@ impl Service {
         }
         let interval_ms = self.scheduler.get_min_batch_interval_ms();
         aggregation.min_batch_interval_ms.store(interval_ms, Ordering::Relaxed);
-        let lag_ms = self.scheduler.get_lag_ms(get_time(self.handles.started_at).monotonic_ms);
-        metrics.aggregation_lag_seconds.set((lag_ms / 1000) as i64);
+        metrics.aggregation_lag_seconds.set((self.get_lag_ms() / 1000) as i64);
     }
 
     fn handle_job_results(&mut self) {
@@ -308,6 +334,7 @@ impl Service {
         self.handles.storage.write_aggregate(height, &aggregate.bytes)?;
         self.handles.aggregated_height.send_modify(|stored| *stored = height.max(*stored));
         self.known_height = self.known_height.max(Some(height));
+        self.inherited_timestamp_ms = self.find_inherited_timestamp_ms();
         tracing::debug!(%height, "stored an aggregate proof");
         Ok(())
     }

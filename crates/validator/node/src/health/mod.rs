@@ -98,6 +98,7 @@ fn send_reports(handles: &Handles) {
     let report = Report { state: observations.state, finalized_height };
     let get_suspicion = |peer| Suspicion {
         is_banned: observations.banned.contains(&peer),
+        is_paused: observations.paused.contains(&peer),
         has_duplicate_key: observations.duplicated.contains(&peer),
     };
     let messages =

@@ -10,7 +10,8 @@ use silverbrook_selector::Circuit;
 use silverbrook_types::{Height, ValidatorIndex, ValidatorKeys, encode};
 
 use crate::cluster::{
-    ACCOUNT_COUNT, Cluster, GENESIS_BALANCE, TIMEOUT, create_transfer, expect_problem, wait_until,
+    ACCOUNT_COUNT, Cluster, GENESIS_BALANCE, TIMEOUT, create_transfer, expect_problem, get_unix_ms,
+    wait_until,
 };
 
 /// Aggregation has the lowest priority, so it may wait for the other tests.
@@ -53,6 +54,23 @@ fn every_validator_serves_a_valid_bundle_across_restarts() {
     let report = audit_validator(&cluster, 0, height.next());
     cluster.start_node(3);
     assert_eq!(audit_validator(&cluster, 3, height.next()), report);
+}
+
+#[test]
+fn lag_includes_the_time_before_a_restart() {
+    const DOWNTIME_SECONDS: u64 = 3;
+    let mut cluster = Cluster::start(4);
+    cluster.save(0, &cluster.sign_request(0, 0, vec![create_transfer(0, 1, 5)]));
+    let saved_ms = get_unix_ms();
+    (0..4).for_each(|index| cluster.stop_node(index));
+    wait_until("the end of the downtime", || get_unix_ms() > saved_ms + 1000 * DOWNTIME_SECONDS);
+    cluster.start_node(0);
+    let mut lag_seconds = 0;
+    wait_until("a lag", || {
+        lag_seconds = cluster.get_status(0).aggregation_lag_seconds;
+        lag_seconds > 0
+    });
+    assert!(lag_seconds >= DOWNTIME_SECONDS, "the lag is {lag_seconds} s");
 }
 
 #[test]
