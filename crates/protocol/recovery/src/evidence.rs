@@ -25,7 +25,7 @@ pub struct Evidence {
 /// The contents of the stopped validator's `data_dir`.
 pub struct DiskEvidence {
     pub epochs: EpochHistory,
-    /// The certificate of the highest height from which the validator can start.
+    /// The certificate of the highest height from which the validator could propose a restart.
     pub last_certificate: FinalityCertificate,
     /// The greatest height of any file, whether or not it is usable.
     pub highest_height: Height,

@@ -92,7 +92,7 @@ impl DraftArguments {
         validity: ValidityArguments,
     ) -> anyhow::Result<(Restart, Vec<u8>)> {
         let (config, known_epochs) = media.load_config()?;
-        let mut stored = StoredLedger::read(&config.data_dir, &known_epochs)?;
+        let mut stored = StoredLedger::read_usable(&config.data_dir, &known_epochs)?;
         let mut chains = media.read_chains(&config, &known_epochs)?;
         for path in self.key_changes.iter().map(|path| list_files(path)).flatten_ok() {
             chains.extend(read_chains(&path?, &known_epochs)?);

@@ -131,9 +131,11 @@ impl StoppedValidator {
         chains.push(KnownChain { source: Source::Peer, epochs: peer_epochs });
         let approved_restarts = (media.open_approval_log(config, epochs, index))
             .read_restarts(&directory.list_approved_restarts(index)?)?;
+        // With consent, a restart may discard the heights from which this validator could not propose.
+        let usable = StoredLedger::read_usable(&config.data_dir, epochs)?;
         let disk = DiskEvidence {
             epochs: epochs.clone(),
-            last_certificate: stored.get_last_certificate(epochs),
+            last_certificate: usable.get_last_certificate(epochs),
             highest_height: stored.highest_height,
             voting: stored.voting.clone(),
             has_complete_record: stored.has_complete_record
