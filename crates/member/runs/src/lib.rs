@@ -17,6 +17,8 @@ mod doubt;
 mod error;
 mod file;
 mod fingerprint;
+#[cfg(test)]
+mod golden;
 mod guard;
 mod id_variants;
 mod identity;
