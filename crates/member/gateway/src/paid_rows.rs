@@ -1,7 +1,7 @@
-//! Finds the rows of a file that resemble the member's payments, in a payment index like that of `submit`.
+//! Finds the rows of a file that match the member's payments, in a payment index like that of `submit`.
 //!
 //! The first run creates the index, so a gateway that pays no files stores none. From then on it follows
-//! the ledger, and so keeps the payments that the validators prune.
+//! the member's checked payments.
 
 use std::convert::Infallible;
 use std::path::PathBuf;
@@ -11,7 +11,7 @@ use std::time::Duration;
 use silverbrook_api::{ErrorCode, Problem};
 use silverbrook_client::{Client, HistoryReader, RequestSigner};
 use silverbrook_runs::{
-    ClientLedger, Index, PaymentFile, SimilarRows, find_similar_rows, get_index_directory,
+    ClientLedger, FileCheck, Index, PaymentFile, Turn, check_keyed_file, get_index_directory,
 };
 use silverbrook_types::{Height, Operation, Transfer, ValidatorIndex};
 use tokio::runtime::Handle;
@@ -44,8 +44,10 @@ struct Search {
     /// A call that has ended frees its file.
     file: Weak<PaymentFile>,
     token: Arc<Token>,
+    is_repeat: bool,
+    turn: Turn,
     /// Closed once the call has timed out, which cancels the search.
-    result: oneshot::Sender<Result<SimilarRows, Problem>>,
+    result: oneshot::Sender<Result<FileCheck, Problem>>,
 }
 
 impl PaidRowFinder {
@@ -69,10 +71,13 @@ impl PaidRowFinder {
         file: &Arc<PaymentFile>,
         token: &Arc<Token>,
         min_height: Height,
-    ) -> Result<SimilarRows, Problem> {
+        is_repeat: bool,
+        turn: Turn,
+    ) -> Result<FileCheck, Problem> {
         self.worker.ledger.client().raise_verified_height(min_height);
         let (result, receiver) = oneshot::channel();
-        let search = Search { file: Arc::downgrade(file), token: token.clone(), result };
+        let search =
+            Search { file: Arc::downgrade(file), token: token.clone(), is_repeat, turn, result };
         let answer = async {
             self.sender.send(search).await.ok()?;
             receiver.await.ok()
@@ -80,7 +85,7 @@ impl PaidRowFinder {
         let rows = timeout(SEARCH_TIMEOUT, answer).await.ok().flatten().ok_or_else(|| {
             describe_failure(format_args!("it did not finish within {SEARCH_TIMEOUT:?}"))
         })??;
-        Ok(SimilarRows { gap: rows.gap.filter(|_| !self.ignores_pruned), ..rows })
+        Ok(FileCheck { gap: rows.gap.filter(|_| !self.ignores_pruned), ..rows })
     }
 
     /// Answers the searches on a thread of its own, because the index waits for the disk.
@@ -118,18 +123,23 @@ impl Worker {
             if let Err(problem) = &index {
                 tracing::warn!("cannot update {}: {problem}", self.directory.display());
             }
-            for Search { file, token, result } in searches {
+            for Search { file, token, is_repeat, turn, mut result } in searches {
                 let Some(file) = file.upgrade() else { continue };
                 let is_visible = |&transfer: &Transfer| {
                     token.check_debits(&[Operation::Transfer(transfer)]).is_ok()
                 };
-                let found = index.as_ref().map_err(Problem::clone).and_then(|index| {
-                    find_similar_rows(index, &file, is_visible, || result.is_closed())
-                        .map_err(describe_failure)
-                });
-                if let Some(found) = found.transpose() {
-                    _ = result.send(found);
-                }
+                let check = async {
+                    let (ledger, index) = (&self.ledger, index.as_ref().map_err(Problem::clone)?);
+                    let check =
+                        check_keyed_file(ledger, index, &file, &is_visible, is_repeat, turn);
+                    check.await.map_err(describe_failure)
+                };
+                let check = tokio::select! {
+                    biased;
+                    () = result.closed() => continue,
+                    check = check => check,
+                };
+                _ = result.send(check);
             }
         }
     }

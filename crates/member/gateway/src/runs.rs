@@ -3,9 +3,8 @@
 //! Invariant: a check refuses a run only if its key is still unused after that check. An attempt on
 //! another gateway may have made the payments, or spent the balances, that the check read.
 //!
-//! Invariant: a run executes only if its check has seen every earlier run, of any gateway or of `submit`,
-//! and every keyless `transfer`, that may have one of its references or ids. Otherwise its guard expires it,
-//! and it is checked again, also after its caller's `wait_ms` has passed.
+//! Invariant: a run executes only if its check has seen every earlier checked payment. Otherwise its
+//! guard expires it, and it is checked again, also after its caller's `wait_ms` has passed.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -19,7 +18,7 @@ use serde::Deserialize;
 use silverbrook_api::server::{ProblemResponse, Query};
 use silverbrook_api::{ErrorCode, Problem, convert_wait};
 use silverbrook_runs::{
-    LedgerTime, PayeeCache, PaymentFile, RowReport, RunError, WOULD_APPLY, create_file_guard,
+    ControlTotals, LedgerTime, PayeeCache, PaymentFile, RowReport, RunError, Turn, WOULD_APPLY,
     format_time, predict_file,
 };
 use silverbrook_submitter::{CallGuard, CallRecord, Resolution};
@@ -57,7 +56,8 @@ pub struct RunQuery {
     expect_rows: Option<usize>,
     /// Pay the other rows although some would be rejected.
     allow_partial: bool,
-    /// Rows that resemble earlier payments are new payments: do not search for those.
+    /// Rows with the payee and the reference or amount of an earlier payment are new payments. A paid `id` is
+    /// still refused.
     repeat: bool,
     /// No row was paid in history that was pruned before this gateway read it.
     ignore_pruned: bool,
@@ -92,6 +92,7 @@ struct Run {
     file: Arc<PaymentFile>,
     call: Call,
     payees: Mutex<PayeeCache>,
+    turn: parking_lot::Mutex<Turn>,
     _reservation: Arc<Reservation>,
 }
 
@@ -100,7 +101,7 @@ struct Run {
 /// The body is a file as `silverbrook submit` reads it, with at most 1,024 rows and 1 MiB, under
 /// any content type. Every row needs a `reference`. It executes at most once per token and key, like
 /// a list of transfers. A wrong total or row count, a row that would be rejected, or a row that
-/// resembles an applied transfer gives `invalid_request` and sends nothing.
+/// matches an applied transfer gives `invalid_request` and sends nothing.
 #[utoipa::path(post, path = "/v1/runs", params(KeyHeader, RunQuery),
     request_body(content = inline(BinaryFile), content_type = "application/octet-stream"),
     responses((status = OK, description = "Saved, or predicted in a dry run", body = String, content_type = "text/csv",
@@ -129,6 +130,7 @@ pub async fn submit_run(
         file,
         call: list.into(),
         payees: Mutex::default(),
+        turn: Default::default(),
         _reservation: reservation,
     });
     let outcomes = run.resolve_call().await;
@@ -141,6 +143,13 @@ pub async fn submit_run(
         _ => {}
     }
     Ok(run.create_response(&outcomes?))
+}
+
+impl RunQuery {
+    fn get_totals(&self) -> ControlTotals {
+        let amount = self.expect_total.map(|total| total.0.into());
+        ControlTotals { amount, row_count: self.expect_rows }
+    }
 }
 
 impl Run {
@@ -206,6 +215,7 @@ impl Run {
                 KeyStatus::Resolved(Resolution::Expired) if !access.get_timeout().is_zero() => {}
                 status => return self.convert_status(status),
             }
+            self.turn.lock().record_loss();
             if let Some(outcomes) = self.renew_guard(access).await? {
                 return Ok(outcomes);
             }
@@ -215,8 +225,7 @@ impl Run {
     /// Checks the file at the current height. Returns `None` if `access` may now send it.
     async fn renew_guard(&self, access: &mut KeyAccess<'_>) -> Result<Option<RunOutcomes>> {
         let height = self.gateway.submitter.get_status().height;
-        let Some(prediction) = self.check_file(height).await.transpose() else {
-            access.guard = create_file_guard(&self.file, (!self.query.repeat).then_some(height));
+        let Some(prediction) = self.check_file(height, &mut access.guard).await.transpose() else {
             return Ok(None);
         };
         let status = access.find_status(&self.call).await?;
@@ -234,16 +243,17 @@ impl Run {
         convert_status(&self.gateway, status).map(RunOutcomes::Saved)
     }
 
-    /// Fails if the run must not be sent. Returns the predicted outcomes in a dry run.
-    async fn check_file(&self, height: Height) -> Result<Option<Vec<Outcome>>> {
+    /// Fails if the run must not be sent. Returns the predicted outcomes in a dry run, and else renews `guard`.
+    async fn check_file(
+        &self,
+        height: Height,
+        guard: &mut CallGuard,
+    ) -> Result<Option<Vec<Outcome>>> {
         let Self { query, file, .. } = self;
-        let expected_total = query.expect_total.map(|total| total.0.into());
         (file.check_row_count(query.expect_rows, "expect_rows"))
-            .and_then(|()| file.check_total(expected_total, "expect_total"))
+            .and_then(|()| file.check_total(query.get_totals().amount, "expect_total"))
             .map_err(|cause| refuse_run(&cause))?;
-        if !query.repeat {
-            self.check_rows_unpaid(height).await?;
-        }
+        *guard = self.check_rows_unpaid(height).await?;
         if query.dry_run {
             return self.predict_outcomes().await.map(Some);
         }
@@ -262,20 +272,23 @@ impl Run {
     }
 
     /// The search includes every payment through `height`.
-    async fn check_rows_unpaid(&self, height: Height) -> Result<()> {
+    async fn check_rows_unpaid(&self, height: Height) -> Result<CallGuard> {
         let Self { gateway, caller, query, file, .. } = self;
-        let similar = gateway.paid_rows.find_rows(file, &caller.token, height).await?;
+        let turn = *self.turn.lock();
+        let check =
+            gateway.paid_rows.find_rows(file, &caller.token, height, query.repeat, turn).await?;
+        *self.turn.lock() = check.turn;
         let mut errors = LineErrors::default();
-        for (line_number, height) in similar.lines {
+        for (line_number, height) in check.matches {
             errors.push(line_number, format_args!("paid at height {height}"));
         }
         errors.into_result().map_err(|errors| {
             refuse_run(&format!(
-                "rows resemble earlier payments; remove them, or give repeat=true if they are new \
-                 payments: {errors}"
+                "rows resemble earlier payments, by the id, or the payee and the reference or amount; \
+                 remove them, or give repeat=true and no paid id if they are new payments: {errors}"
             ))
         })?;
-        similar.gap.filter(|_| !query.ignore_pruned).map_or(Ok(()), |gap| {
+        check.gap.filter(|_| !query.ignore_pruned).map_or(Ok(check.guard), |gap| {
             Err(refuse_run(&format!(
                 "the validators pruned the member's payments up to {} before this gateway read them, \
                  so a row may repeat one; give ignore_pruned=true if none was paid by then",
@@ -342,7 +355,7 @@ impl Run {
 fn parse_file(bytes: &[u8], query: &RunQuery) -> std::result::Result<PaymentFile, String> {
     // The reader logs a warning for each unknown column, and one body can have 500,000 of them.
     let file = tracing::dispatcher::with_default(&tracing::Dispatch::none(), || {
-        PaymentFile::parse_rows(bytes, query.expect_total.is_some(), MAX_REQUEST_OPERATIONS)
+        PaymentFile::parse_rows(bytes, query.get_totals(), MAX_REQUEST_OPERATIONS)
     })?;
     if let Some(line_number) = file.get_paid_line_number() {
         return Err(format!(

@@ -1,34 +1,36 @@
-//! Pays the single call of a command such as `transfer`.
+//! Checks and pays the single call of a command such as `transfer`.
 //!
-//! Each command is a new payment. It is in doubt if the last equal call was applied without this host
-//! reporting so, or if it has a reference and resembles an earlier payment. Equal calls share a key, as
-//! do all calls and rows with one payee and reference, so the ledger orders one only if its command
-//! has seen the others.
+//! Every call has an idempotency key. A command without one generates it, and is then a new payment, unless
+//! the last equal call was applied without this host reporting so.
 
 use std::time::Duration;
 
 use itertools::Itertools;
-use silverbrook_types::{Call, KeyDigest, KeyedRequest, Reference, SignedRequest};
+use silverbrook_submitter::{CallGuard, IdempotencyKey};
+use silverbrook_types::{Call, ContentDigest, KeyDigest, Lane, Reference, SignedRequest};
 use tokio::time::Instant;
+use uuid::Uuid;
 
 use crate::error::Result;
-use crate::guard::list_call_keys;
-use crate::record::{Header, compute_transfer_id};
+use crate::guard::{Attachment, create_call_guard};
+use crate::matching::{Class, Matcher};
+use crate::programs::ProgramPayments;
 use crate::sender::{RequestEnd, Sender};
-use crate::similarity::{Identity, search_index};
-use crate::skipped_rows::{list_skip_markers, move_reused_pairs};
-use crate::{
-    Doubt, Index, Intent, Ledger, LedgerTime, PaymentFile, PaymentRow, RunError, RunName, SavedCall,
-};
+use crate::{Doubt, Index, Ledger, LedgerTime, PaymentFile, PaymentRow, SavedCall, Turn};
+
+/// The last bytes of a generated key are a checksum of the others.
+const KEY_CHECKSUM_START: usize = 12;
 
 #[derive(Clone, Debug)]
 pub struct CallOptions {
-    pub intent: Intent,
-    /// A call without a reference is refused only once for each earlier one. Scripts probe a devnet
-    /// with equal calls, and have no flag for the one after a timeout.
+    pub key: IdempotencyKey,
+    /// The call differs from every earlier payment.
+    pub is_repeat: bool,
+    /// The call was not paid before this time, so pruned history before it is irrelevant.
+    pub earliest_payment_ms: u64,
+    /// A call without a reference is refused only once for each equal one. Scripts probe a devnet with
+    /// equal calls, and have no flag for the one after a timeout.
     pub refuses_once: bool,
-    pub expiry: Duration,
-    pub deadline: Instant,
 }
 
 #[derive(Debug)]
@@ -41,213 +43,182 @@ pub enum CallEnd {
     Unknown(String),
 }
 
-/// The key that all equal calls without an idempotency key have.
-pub fn compute_call_key(call: &Call) -> KeyDigest {
-    KeyDigest::compute("keyless call", &call.compute_content_digest())
+/// Compares one call with the member's payments, once for each attempt.
+pub struct CallChecker<'a, L> {
+    pub ledger: &'a L,
+    pub index: &'a Index,
+    pub call: &'a Call,
+    pub options: &'a CallOptions,
+    pub turn: Turn,
 }
 
-/// Marks that this host has started an equal call after `saved`, which is therefore no retry's result.
-fn compute_superseded_id(saved: &SavedCall) -> KeyDigest {
-    KeyDigest::compute("superseded call", &saved.request_id)
+/// A UUIDv7 that is recognized as generated when a retry gives it as `--key`.
+pub fn generate_key() -> IdempotencyKey {
+    let key = Uuid::from_bytes(add_key_checksum(Uuid::now_v7().into_bytes()));
+    key.to_string().parse().expect("a UUID is a valid key")
 }
 
-/// Passes the first signature of each request to `report_request` before it is sent. A later one may
-/// execute instead, which [`find_replacement`](crate::find_replacement) shows.
-pub async fn pay_call(
-    ledger: &impl Ledger,
-    index: &Index,
-    call: &Call,
-    options: CallOptions,
-    mut report_request: impl FnMut(SignedRequest),
-) -> Result<CallEnd> {
-    let key = compute_call_key(call);
-    let mut guard_keys = vec![KeyDigest::compute("call header", &key)];
-    let referenced = convert_to_file(call).filter(has_reference);
-    if let Some(file) = &referenced {
-        guard_keys.extend(list_call_keys(&file.rows, key));
-    } else if !options.intent.skips_paid {
-        // Precedes the first read, which an outage fails.
-        index.mark_call_started(key)?;
+/// The digest that all equal calls have.
+pub fn compute_call_key(content_digest: ContentDigest) -> KeyDigest {
+    KeyDigest::compute("keyless call", &content_digest)
+}
+
+impl<L: Ledger> CallChecker<'_, L> {
+    /// For a call whose key is unused. Returns the guard that it must carry.
+    pub async fn check_call(&mut self) -> Result<CallGuard> {
+        let checked = self.turn.wait_for_lock(self.ledger, self.index).await?;
+        self.check_at(checked).await
     }
-    let (mut previous_id, mut first_expiry_ms) = (None, None);
-    let has_key =
-        |request: &KeyedRequest| request.calls.iter().any(|call| guard_keys.contains(&call.key));
-    loop {
-        let checked = index.synchronize_runs(ledger).await?;
-        let earlier = find_payment(ledger, index, call, false, checked, &options.intent);
-        match earlier.await {
-            Ok(Some(saved)) => return Ok(CallEnd::SavedEarlier(saved)),
-            Ok(None) => {}
-            Err(RunError::Doubt(mut doubt))
-                if options.refuses_once
-                    && convert_to_file(call).filter(has_reference).is_none()
-                    && let Some(last) = index.find_call(key)? =>
+
+    /// Pays under a key that was generated just now, so no history of keys is read. Passes the first signature
+    /// of each request to `report_request` before it is sent. A later one may execute instead, which
+    /// [`find_replacement`](crate::find_replacement) shows.
+    pub async fn pay_new_key(
+        &mut self,
+        expiry: Duration,
+        deadline: Instant,
+        mut report_request: impl FnMut(SignedRequest),
+    ) -> Result<CallEnd> {
+        let Self { ledger, index, call, options, .. } = *self;
+        let (key, mut previous_id, mut first_expiry_ms) =
+            (options.key.compute_digest(), None, None);
+        loop {
+            let checked = self.turn.wait_for_lock(ledger, index).await?;
+            // A retry under the printed key may have overtaken this command.
+            if let Some((saved, last_key)) = index.find_call(self.compute_call_key())?
+                && last_key.is_some()
+                && last_key == parse_generated_key(&options.key)
             {
-                let refusal_id = KeyDigest::compute("refused call", &last.request_id);
-                if !index.is_reported(&refusal_id.0)? {
-                    index.mark_reported(&refusal_id.0)?;
-                    doubt.details.push("with --cluster, the next equal command pays".to_owned());
-                    return Err(doubt.into());
-                }
+                return Ok(CallEnd::SavedEarlier(saved));
             }
-            Err(error) => return Err(error),
-        }
-        let checkpoint = index
-            .read_snapshot(|| index.create_checkpoint(checked.height, ledger.get_time_ms(), 1))?;
-        let mut calls = vec![Call { key: Some(key), ..call.clone() }];
-        calls.extend(Header::Call(checkpoint).encode_calls(&guard_keys));
-        if let Some(last) = index.find_call(key)?.filter(|it| it.time.height <= checked.height) {
-            index.mark_reported(&compute_superseded_id(&last).0)?;
-        }
-        index.add_attempt(key, checked)?;
-        let mut sender = Sender::new(ledger, checked, referenced.is_some());
-        sender.previous_id = previous_id;
-        let expiry_ms = *first_expiry_ms.get_or_insert(ledger.compute_expiry_ms(options.expiry));
-        report_request(sender.start_request((), calls, expiry_ms, options.deadline)?);
-        match sender.wait_for_ends(has_key).await.remove(0).1 {
-            RequestEnd::Saved(mut calls, _) => return Ok(CallEnd::Saved(calls.swap_remove(0))),
-            RequestEnd::Preempted(last_id) => previous_id = last_id,
-            RequestEnd::Expired => return Ok(CallEnd::Expired),
-            RequestEnd::Unknown(cause) => return Ok(CallEnd::Unknown(cause)),
+            let mut calls = vec![Call { key: Some(key), ..call.clone() }];
+            calls.extend(self.check_at(checked).await?.create_calls(key));
+            let mut sender = Sender::new(ledger, Lane::Keys, checked);
+            sender.previous_id = previous_id;
+            let expiry_ms = *first_expiry_ms.get_or_insert(ledger.compute_expiry_ms(expiry));
+            report_request(sender.start_request((), calls, expiry_ms, deadline)?);
+            match sender.wait_for_ends().await.remove(0).1 {
+                RequestEnd::Saved(mut calls, _) => return Ok(CallEnd::Saved(calls.swap_remove(0))),
+                RequestEnd::Preempted(last_id) => previous_id = last_id,
+                RequestEnd::Expired => return Ok(CallEnd::Expired),
+                RequestEnd::Unknown(cause) => return Ok(CallEnd::Unknown(cause)),
+            }
+            self.turn.record_loss();
         }
     }
-}
 
-/// Reads the result of `call` into the index, unless `end` is unknown.
-pub async fn index_call(
-    ledger: &impl Ledger,
-    index: &Index,
-    call: &Call,
-    end: &CallEnd,
-) -> Result<()> {
-    match (end, convert_to_file(call).filter(has_reference)) {
-        (CallEnd::Unknown(_), _) => Ok(()),
-        (_, Some(_)) => index.synchronize_payments(ledger).await.map(drop),
-        (_, None) => index.synchronize_runs(ledger).await.map(drop),
-    }
-}
-
-/// Must be a command's last step, since an equal command on this host is a new payment from then on.
-pub fn finish_call(index: &Index, call: &Call, end: &CallEnd) -> Result<()> {
-    let saved = match end {
-        // The other transfers of its request remain unreported.
-        CallEnd::SavedEarlier(saved)
-            if index
-                .is_reported(&compute_transfer_id(saved.request_id, saved.first_index).0)? =>
-        {
-            None
-        }
-        CallEnd::Saved(saved) | CallEnd::SavedEarlier(saved) => Some(saved),
-        CallEnd::Expired => None,
-        CallEnd::Unknown(_) => return Ok(()),
-    };
-    if let CallEnd::Saved(saved) = end {
-        index.mark_checkpoint_saved(saved.time.timestamp_ms)?;
-    }
-    index.mark_call_reported(compute_call_key(call), saved)
-}
-
-/// For a call whose idempotency key is unused. Returns the earlier payment that `skips_paid` selects.
-pub async fn check_keyed_call(
-    ledger: &impl Ledger,
-    index: &Index,
-    call: &Call,
-    intent: &Intent,
-) -> Result<Option<SavedCall>> {
-    let checked = index.synchronize_runs(ledger).await?;
-    if intent.is_repeat {
-        let key = compute_call_key(call);
-        return index.mark_call_reported(key, index.find_call(key)?.as_ref()).map(|()| None);
-    }
-    find_payment(ledger, index, call, true, checked, intent).await
-}
-
-async fn find_payment(
-    ledger: &impl Ledger,
-    index: &Index,
-    call: &Call,
-    has_key: bool,
-    checked: LedgerTime,
-    &Intent { ref name, skips_paid, earliest_payment_ms, .. }: &Intent,
-) -> Result<Option<SavedCall>> {
-    let (key, file) = (compute_call_key(call), convert_to_file(call));
-    let attempt = index.find_attempt(key)?;
-    // Another host's equal command matters only to a payment that has no key of its own.
-    let includes_other_hosts = file.is_some() && !has_key;
-    let digest =
-        KeyDigest::compute("command", &(key, name.as_ref().map(RunName::compute_second_id)));
-    if has_key && let Some(skipped) = index.find_skipped_call(key, digest)? {
-        return match skips_paid {
-            true => Ok(Some(skipped)),
-            false => Err(Doubt::from_unreported_call(&skipped, call).into()),
+    /// Must be a command's last step, since an equal command on this host is a new payment from then on.
+    pub fn finish_call(&self, end: &CallEnd) -> Result<()> {
+        let key = self.compute_call_key();
+        let saved = match end {
+            CallEnd::Unknown(_) => return Ok(()),
+            // The user has declared the call distinct from the last equal one.
+            _ if self.options.is_repeat => self.index.find_call(key)?.map(|(last, _)| last),
+            // Its result says nothing about an attempt without a key.
+            _ if parse_generated_key(&self.options.key).is_none() => return Ok(()),
+            CallEnd::Saved(saved) | CallEnd::SavedEarlier(saved) => Some(saved.clone()),
+            CallEnd::Expired => None,
         };
-    }
-    if let Some(last) = index.find_call(key)? {
-        let is_unreported = !index.is_reported(&last.request_id.0)?;
-        let is_in_doubt = is_unreported
-            && (includes_other_hosts || attempt.is_some_and(|time| time.height < last.time.height));
-        let is_superseded = attempt.is_some_and(|time| time.height >= last.time.height)
-            || !is_unreported && index.is_call_started(key)?
-            || index.is_reported(&compute_superseded_id(&last).0)?;
-        let was_skipped = !is_unreported && index.may_be_retried(&last.request_id.0, digest)?;
-        if skips_paid && !is_superseded && (is_in_doubt || includes_other_hosts || was_skipped) {
-            index.mark_skipped(&last.request_id.0, digest)?;
-            return Ok(Some(last));
-        }
-        // Another host may have returned `last` under this key, which the ledger does not record.
-        let may_be_skipped =
-            skips_paid && is_unreported && file.as_ref().is_some_and(|it| !has_reference(it));
-        if is_in_doubt || may_be_skipped {
-            return Err(match skips_paid {
-                true => Doubt::from_refused_skip(&last, call).into(),
-                false => Doubt::from_unreported_call(&last, call).into(),
-            });
-        }
-    }
-    let gap = index.read_progress()?.gap;
-    if let Some(attempt) = attempt.filter(|time| time.height < gap.height) {
-        return Err(Doubt::from_pruned_attempt(attempt).into());
+        self.index.mark_call_reported(key, saved.as_ref())
     }
 
-    let Some(file) = file.filter(has_reference) else { return Ok(None) };
-    index.synchronize_feed(ledger, checked.height).await?;
-    let findings = index.read_snapshot(|| {
-        let identity = Identity::Call { has_key, digest };
-        let mut findings =
-            search_index(index, &file, &file.payments.iter().collect_vec(), identity)?;
-        move_reused_pairs(index, &file, &mut findings)?;
-        if !(findings.is_empty() || skips_paid && findings.is_paired()) {
-            return Err(Doubt::from_similar_call(index, &findings)?.into());
+    async fn check_at(&self, checked: LedgerTime) -> Result<CallGuard> {
+        let Self { index, call, options, .. } = *self;
+        let generated_key = parse_generated_key(&options.key);
+        if !options.is_repeat {
+            let file = convert_to_file(call, &options.key);
+            self.check_equal_call(file.as_ref())?;
+            if let Some(file) = file {
+                self.check_transfers(&file, checked).await?;
+            }
         }
-        if let Some(gap) = index.find_gap()?.filter(|gap| gap.timestamp_ms >= earliest_payment_ms)
-            && findings.is_empty()
-        {
-            return Err(Doubt::from_unchecked_call(gap).into());
+        if generated_key.is_some() {
+            index.add_attempt(self.compute_call_key(), checked)?;
         }
-        Ok(findings)
-    })?;
-    index.mark_all_reported(&list_skip_markers(index, &file, &findings)?)?;
-    let pairs = findings.pairs;
-    for (_, saved) in &pairs {
-        index.mark_transfer_skipped(saved, digest)?;
+        let checked_height = (!options.is_repeat).then_some(checked.height);
+        let attachment = Attachment::Command { checked_height, generated_key };
+        Ok(create_call_guard(call, &attachment, checked.height, self.turn.get_reservation()))
     }
-    Ok(pairs.first().map(|(_, first)| SavedCall {
-        time: first.time,
-        first_index: first.index,
-        request_id: first.request_id,
-        outcomes: pairs.iter().map(|(_, saved)| saved.outcome).collect(),
-    }))
+
+    /// `file` is `None` for a call that opens an account. All of those are equal, so only this host's count.
+    fn check_equal_call(&self, file: Option<&PaymentFile>) -> Result<()> {
+        let (index, key) = (self.index, self.compute_call_key());
+        let (attempt, is_keyless) =
+            (index.find_attempt(key)?, parse_generated_key(&self.options.key).is_some());
+        if let Some((last, last_key)) = index.find_call(key)?
+            && !index.is_reported(&last.request_id.0)?
+            && (is_keyless && file.is_some()
+                || attempt.is_some_and(|time| time.height < last.time.height))
+        {
+            let mut doubt = Doubt::from_unreported_call(&last, self.call, last_key);
+            if self.options.refuses_once && is_keyless && !file.is_some_and(has_reference) {
+                index.mark_call_reported(key, Some(&last))?;
+                doubt.details.push("with --cluster, the next equal command pays".to_owned());
+            }
+            return Err(doubt.into());
+        }
+        let gap = index.find_gap()?.unwrap_or_default();
+        match attempt.filter(|time| time.height < gap.height) {
+            Some(attempt) => Err(Doubt::from_pruned_attempt(attempt).into()),
+            None => Ok(()),
+        }
+    }
+
+    async fn check_transfers(&self, file: &PaymentFile, checked: LedgerTime) -> Result<()> {
+        let (index, mut programs) = (self.index, ProgramPayments::new(file, &|_| true));
+        // A call without a reference matches only a row.
+        if has_reference(file) {
+            programs.read_new_payments(self.ledger, index, checked.height).await?;
+        }
+        let matcher = Matcher {
+            file,
+            index: Some(index),
+            others: &programs.found,
+            is_included: &|_| true,
+            is_repeat: false,
+            timestamp_ms: checked.timestamp_ms,
+        };
+        let payments = file.payments.iter().collect_vec();
+        let matches = index.read_snapshot(|| matcher.find_matches(&payments))?;
+        if !matches.is_empty() {
+            return Err(Doubt::from_matching_call(index, &matches)?.into());
+        }
+        match programs.find_gap(index)?.filter(|_| has_reference(file)) {
+            Some(gap) if gap.timestamp_ms >= self.options.earliest_payment_ms => {
+                Err(Doubt::from_unchecked_call(gap).into())
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn compute_call_key(&self) -> KeyDigest {
+        compute_call_key(self.call.compute_content_digest())
+    }
 }
 
 pub(crate) fn has_reference(call: &PaymentFile) -> bool {
-    call.rows[0].reference != Reference::default()
+    call.rows.iter().any(|row| row.reference != Reference::default())
 }
 
 /// `None` unless the call consists of transfers.
-pub(crate) fn convert_to_file(call: &Call) -> Option<PaymentFile> {
+pub(crate) fn convert_to_file(call: &Call, key: &IdempotencyKey) -> Option<PaymentFile> {
     let rows = call.operations.iter().enumerate().map(|(index, operation)| {
         let (transfer, reference) = (*operation.as_transfer()?, call.get_reference(index)?);
         Some(PaymentRow { line_number: index + 1, transfer, reference, id: None })
     });
-    PaymentFile::new(rows.collect::<Option<_>>()?, None).ok()
+    let mut file = PaymentFile::new(rows.collect::<Option<_>>()?, None).ok()?;
+    file.call_class = Some(parse_generated_key(key).map_or(Class::Keyed, |_| Class::Keyless));
+    Some(file)
+}
+
+/// `None` for a key that the caller chose.
+fn parse_generated_key(key: &IdempotencyKey) -> Option<[u8; 16]> {
+    let bytes = Uuid::try_parse(key.get_canonical_text()).ok()?.into_bytes();
+    (add_key_checksum(bytes) == bytes).then_some(bytes)
+}
+
+fn add_key_checksum(mut bytes: [u8; 16]) -> [u8; 16] {
+    let checksum = KeyDigest::compute("generated key", &&bytes[..KEY_CHECKSUM_START]);
+    bytes[KEY_CHECKSUM_START..].copy_from_slice(&checksum.0[KEY_CHECKSUM_START..]);
+    bytes
 }

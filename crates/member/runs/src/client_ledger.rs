@@ -118,8 +118,12 @@ impl Ledger for ClientLedger {
         read_kept_links(after, |start| self.lanes.read_page(start, wait)).await
     }
 
-    async fn read_keys(&self, after: Height) -> Result<Page<KeyedRequest>, ClientError> {
-        read_kept_links(after, |start| self.keys.read_page(start, Duration::ZERO)).await
+    async fn read_keys(
+        &self,
+        after: Height,
+        wait: Duration,
+    ) -> Result<Page<KeyedRequest>, ClientError> {
+        read_kept_links(after, |start| self.keys.read_page(start, wait)).await
     }
 
     async fn read_feed(
@@ -142,14 +146,11 @@ impl Ledger for ClientLedger {
         &self,
         previous_id: Option<RequestId>,
         calls: Vec<Call>,
+        lane: Lane,
         checked_height: Height,
         expiry_ms: u64,
     ) -> Result<SignedRequest, ClientError> {
-        self.signer.sign_successor(previous_id, calls, Lane::Rows, checked_height, expiry_ms)
-    }
-
-    async fn confirm_exclusion(&self, request: &SignedRequest) -> bool {
-        self.client.confirm_exclusion(request).await
+        self.signer.sign_successor(previous_id, calls, lane, checked_height, expiry_ms)
     }
 
     async fn send_request(

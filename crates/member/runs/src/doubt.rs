@@ -1,15 +1,14 @@
 //! The refusal of a command that may be a retry or a new payment, with the flags for each meaning.
 
-use std::collections::HashSet;
 use std::fmt;
 
 use itertools::Itertools;
 use silverbrook_types::{Call, Operation, Reference};
 
 use crate::error::Result;
-use crate::plan::Mismatch;
+use crate::matching::{Match, Rule};
+use crate::plan::SavedGroup;
 use crate::record::{SavedTransfer, Source};
-use crate::similarity::Findings;
 use crate::{Index, Intent, LedgerTime, PaymentFile, RunName, RunSummary, SavedCall};
 
 /// In the flags of a [`Choice`], this stands for a name that the user has not used before.
@@ -49,13 +48,10 @@ pub enum Meaning {
     NewRun,
     /// The file belongs to its run, and repeats no payment outside it.
     NewRows,
-    /// The earlier payments stand for the rows that resemble them.
-    PaidRows {
-        due_count: usize,
-        due_amount: u128,
-    },
-    /// Some rows are paid, and others only resemble a payment.
-    MixedRows,
+    /// The rows that match a payment are left out.
+    PaidRows,
+    /// The same, for a file whose paid rows have changed.
+    ChangedRun,
     PaidCall,
     NewCall,
 }
@@ -69,31 +65,22 @@ pub(crate) struct DoubtBuilder<'a> {
 }
 
 impl Doubt {
-    /// An equal command was applied as `earlier`, and may have been interrupted.
-    pub fn from_unreported_call(earlier: &SavedCall, call: &Call) -> Self {
-        Self::from_equal_call(earlier, call).add_call_choices(true)
-    }
-
-    /// The same for a command whose `--skip-paid` cannot count `earlier`.
-    pub(crate) fn from_refused_skip(earlier: &SavedCall, call: &Call) -> Self {
-        let mut doubt = Self::from_equal_call(earlier, call);
-        doubt.details.push(
-            "--skip-paid cannot tell whether this is a retry of it. If it is, it is paid: send nothing"
-                .to_owned(),
-        );
-        doubt.add_call_choices(false)
-    }
-
-    fn from_equal_call(earlier: &SavedCall, call: &Call) -> Self {
+    /// An equal command was applied as `earlier`, under the generated `key`, and may have been interrupted.
+    pub fn from_unreported_call(earlier: &SavedCall, call: &Call, key: Option<[u8; 16]>) -> Self {
         let transfers = call.operations.iter().filter_map(Operation::as_transfer);
         let amount: u128 = transfers.map(|transfer| u128::from(transfer.amount.0)).sum();
         let cause = format!(
             "an equal command was applied on {} at height {}, with an amount of {amount}. It was \
-             interrupted, or ran on another host",
+             interrupted, or ran on another host. If this is a retry of it, it is paid",
             format_time(earlier.time.timestamp_ms),
             earlier.time.height
         );
-        Self::new(cause)
+        let mut doubt = Self::new(cause);
+        if let Some(key) = key {
+            doubt.add_choice(Meaning::PaidCall, format!("--key={}", uuid::Uuid::from_bytes(key)));
+        }
+        doubt.add_new_name_choice(Meaning::NewCall);
+        doubt
     }
 
     pub(crate) fn from_pruned_attempt(attempt: LedgerTime) -> Self {
@@ -102,13 +89,16 @@ impl Doubt {
              history. Check in an archive whether it was applied",
             format_time(attempt.timestamp_ms)
         );
-        Self::new(cause).add_call_choices(false)
+        let mut doubt = Self::new(cause);
+        doubt.add_new_name_choice(Meaning::NewCall);
+        doubt
     }
 
-    pub(crate) fn from_similar_call(index: &Index, findings: &Findings) -> Result<Self> {
+    pub(crate) fn from_matching_call(index: &Index, matches: &[Match]) -> Result<Self> {
         let mut doubt = Self::new("this transfer resembles an earlier payment".to_owned());
-        doubt.add_findings(index, findings, |_| "it".to_owned())?;
-        Ok(doubt.add_call_choices(findings.is_paired()))
+        doubt.add_matches(index, matches, |_| "it".to_owned())?;
+        doubt.add_new_name_choice(Meaning::NewCall);
+        Ok(doubt)
     }
 
     pub(crate) fn from_unchecked_call(gap: LedgerTime) -> Self {
@@ -130,14 +120,6 @@ impl Doubt {
         Self { cause, details: Vec::new(), choices: Vec::new() }
     }
 
-    fn add_call_choices(mut self, can_skip: bool) -> Self {
-        if can_skip {
-            self.add_choice(Meaning::PaidCall, format_flags(None, false, true));
-        }
-        self.add_new_name_choice(Meaning::NewCall);
-        self
-    }
-
     fn add_choice(&mut self, meaning: Meaning, flags: String) {
         self.choices.push(Choice { meaning, flags });
     }
@@ -152,22 +134,31 @@ impl Doubt {
     }
 
     /// Lists the first rows and their runs, and returns those runs.
-    fn add_findings(
+    fn add_matches(
         &mut self,
         index: &Index,
-        findings: &Findings,
+        matches: &[Match],
         describe_row: impl Fn(usize) -> String,
     ) -> Result<Vec<RunSummary>> {
-        let transfers = (findings.conflicts.iter().chain(&findings.pairs))
-            .map(|(row_index, saved)| Ok((*row_index, describe_transfer(index, saved)?)));
-        let pruned = (findings.pruned.iter()).map(|(row_index, run)| {
-            Ok((*row_index, format!("a pruned row of the run {}", run.name)))
+        let lines = matches.iter().map(|Match { row_index, rule, saved }| {
+            let fields = match rule {
+                Rule::Id => "id",
+                Rule::IdSpelling => "letters and numbers of the id",
+                Rule::Reference | Rule::Release1Reference => "payee and reference",
+                Rule::Amount => "payee and amount",
+            };
+            let (row, payment) = (describe_row(*row_index), describe_transfer(index, saved)?);
+            Ok(format!("{row} has the {fields} of a payment of {payment}"))
         });
-        let lines = pruned.chain(transfers).map_ok(|(row_index, payment)| {
-            format!("{} resembles {payment}", describe_row(row_index))
+        self.add_details(lines, matches.len())?;
+        // An equal amount is the weakest evidence that a run is that of the file.
+        let rules = matches.iter().filter_map(|found| Some((found.saved.get_run()?, found.rule)));
+        let ids = rules.into_group_map().into_iter().sorted_by_cached_key(|(id, rules)| {
+            (rules.iter().filter(|&&rule| rule != Rule::Amount).count(), rules.len(), id.0)
         });
-        self.add_details(lines, count_rows(findings))?;
-        let runs: Vec<_> = iterate_runs(index, findings).take(MAX_LISTED_RUNS).try_collect()?;
+        let runs =
+            ids.rev().take(MAX_LISTED_RUNS).map(|(id, _)| index.read_run(id).map(|it| it.summary));
+        let runs: Vec<_> = runs.try_collect()?;
         self.details.extend(runs.iter().map(describe_run));
         Ok(runs)
     }
@@ -207,8 +198,8 @@ impl DoubtBuilder<'_> {
 
     /// A repeat without a name may be the retry of the last one, unless this host saw that
     /// finish before the ledger's time `start_ms`.
-    pub fn check_repeat_is_reported(&self, outside: &Findings, start_ms: u64) -> Result<()> {
-        for &id in outside.latest_runs.iter().unique() {
+    pub fn check_repeat_is_reported(&self, matches: &[Match], start_ms: u64) -> Result<()> {
+        for id in matches.iter().filter_map(|found| found.saved.get_run()).unique() {
             let run = self.index.read_run(id)?.summary;
             if run.is_repeat
                 && run.name.text.is_none()
@@ -226,74 +217,44 @@ impl DoubtBuilder<'_> {
         Ok(())
     }
 
-    pub fn describe_missing_rows(&self, mismatch: &Mismatch) -> Result<Doubt> {
-        let Mismatch { missing, edited, outside, .. } = mismatch;
+    pub fn describe_missing_rows(&self, missing: &[SavedGroup]) -> Result<Doubt> {
+        let missing = missing.iter().copied().flatten().collect_vec();
         let mut doubt = Doubt::new(format!(
             "{}. {} of them are changed or missing in this file",
             describe_run(self.run),
             missing.len()
         ));
-        let lines = missing.iter().map(|saved| {
-            let mut rows = edited.conflicts.iter().chain(&edited.pairs);
-            let row = rows.find(|(_, other)| other.get_position() == saved.get_position());
-            let subject = row.map_or("no row".to_owned(), |(index, _)| self.describe_row(*index));
-            Ok(format!("{subject} resembles {}", describe_transfer(self.index, saved)?))
-        });
+        let lines = missing.iter().map(|saved| describe_transfer(self.index, saved));
         doubt.add_details(lines, missing.len())?;
-        doubt.add_findings(self.index, outside, |index| self.describe_row(index))?;
         if self.file.origin.is_some() {
             doubt.add_run_choice(Meaning::StaleRejectedRows, self.run);
-            return Ok(doubt);
+        } else {
+            doubt.add_choice(Meaning::ChangedRun, format!("--key={NEW_NAME} --skip-paid"));
+            doubt.add_new_name_choice(Meaning::NewRun);
         }
-        let name = Some(&self.run.name);
-        if edited.is_paired() && outside.is_paired() {
-            let flags = format_flags(name, self.intent.is_repeat, true);
-            doubt.add_choice(self.sum_due_rows(mismatch), flags);
-        }
-        if edited.is_paired() && !outside.is_empty() {
-            doubt.add_choice(Meaning::NewRows, format_flags(name, true, true));
-        }
-        doubt.add_new_name_choice(Meaning::NewRun);
-        doubt.add_new_name_choice(Meaning::MixedRows);
         Ok(doubt)
     }
 
-    pub fn describe_similar_rows(&self, mismatch: &Mismatch) -> Result<Doubt> {
-        let Mismatch { missing, outside, .. } = mismatch;
+    pub fn describe_matches(&self, matches: &[Match]) -> Result<Doubt> {
+        let (count, name) = (matches.len(), self.intent.name.as_ref());
         let mut doubt = Doubt::new(format!(
-            "{} of {} rows resemble earlier payments",
-            count_rows(outside),
+            "{count} of {} rows resemble earlier payments",
             self.file.rows.len()
         ));
-        let runs = doubt.add_findings(self.index, outside, |index| self.describe_row(index))?;
-        let name = self.intent.name.as_ref();
+        let runs = doubt.add_matches(self.index, matches, |index| self.describe_row(index))?;
         if !runs.is_empty() && self.run.row_count == 0 && self.file.origin.is_none() {
             runs.iter().for_each(|run| doubt.add_run_choice(Meaning::Retry(run.name.clone()), run));
             doubt.add_choice(Meaning::OtherRetry, "--key=ITS-NAME".to_owned());
         }
-        if outside.is_paired() {
-            doubt.add_choice(self.sum_due_rows(mismatch), format_flags(name, false, true));
-        }
-        let is_one_row = outside.is_paired() && outside.pairs.len() == 1;
-        for meaning in
-            std::iter::once(Meaning::NewRows).chain((!is_one_row).then_some(Meaning::MixedRows))
-        {
-            match name {
-                Some(_) => doubt.add_choice(meaning, format_flags(name, true, !missing.is_empty())),
-                None => doubt.add_new_name_choice(meaning),
-            }
+        doubt.add_choice(Meaning::PaidRows, format_flags(name, self.intent.is_repeat, true));
+        if matches.iter().any(|found| found.rule == Rule::Id) {
+            doubt.details.push("no flag pays an id twice: give a new payment a new id".to_owned());
+        } else if name.is_some() {
+            doubt.add_choice(Meaning::NewRows, format_flags(name, true, false));
+        } else {
+            doubt.add_new_name_choice(Meaning::NewRows);
         }
         Ok(doubt)
-    }
-
-    /// What `--skip-paid` would pay.
-    fn sum_due_rows(&self, mismatch: &Mismatch) -> Meaning {
-        let paired_rows: HashSet<_> =
-            mismatch.outside.pairs.iter().map(|(index, _)| index).collect();
-        let unpaid = mismatch.unpaid.iter().flat_map(|payment| payment.rows.clone());
-        let due = unpaid.filter(|index| !paired_rows.contains(index));
-        let amounts = due.map(|index| u128::from(self.file.rows[index].transfer.amount.0));
-        Meaning::PaidRows { due_count: amounts.clone().count(), due_amount: amounts.sum() }
     }
 
     fn describe_row(&self, row_index: usize) -> String {
@@ -318,13 +279,8 @@ impl fmt::Display for Meaning {
             Self::Retry(name) => {
                 return write!(formatter, "To retry or correct the run {name}, give");
             }
-            Self::PaidRows { due_count, due_amount } => {
-                return write!(
-                    formatter,
-                    "To count those rows as paid, and pay the other {due_count} with a total of \
-                     {due_amount}, give"
-                );
-            }
+            Self::PaidRows => "To leave those rows out, list them in --rejected and pay the others, give",
+            Self::ChangedRun => "Submit the unchanged file. Or, to pay only the rows that match no payment, give",
             Self::OtherRetry => "To retry another run, which `silverbrook runs` lists, give",
             Self::StaleRejectedRows => "To finish the run, submit its whole corrected file with",
             Self::PrunedRemainder => {
@@ -334,7 +290,6 @@ impl fmt::Display for Meaning {
             Self::UnprunedCall => "If it was not paid by then, add",
             Self::NewRun => "To pay all rows as a new run, give",
             Self::NewRows => "If they are new payments, give",
-            Self::MixedRows => "If only some are paid, remove those from the file, and give",
             Self::PaidCall => "If this is a retry of it, give",
             Self::NewCall => "If this is a new one, give",
         })
@@ -343,32 +298,20 @@ impl fmt::Display for Meaning {
 
 /// The flags of `submit` that say what a file is, quoted for a shell.
 pub fn format_flags(name: Option<&RunName>, is_repeat: bool, skips_paid: bool) -> String {
-    let key = name.map(|name| {
-        let text = name.to_string();
-        format!("--key={}", shlex::try_quote(&text).unwrap_or_default())
-    });
+    let key = name.map(|name| format_key_flag(&name.to_string()));
     let flags =
         [key.as_deref(), is_repeat.then_some("--repeat"), skips_paid.then_some("--skip-paid")];
     flags.into_iter().flatten().join(" ")
+}
+
+pub fn format_key_flag(key: &str) -> String {
+    format!("--key={}", shlex::try_quote(key).unwrap_or_default())
 }
 
 /// RFC 3339, in UTC.
 pub fn format_time(timestamp_ms: u64) -> String {
     let time = jiff::Timestamp::from_millisecond(timestamp_ms as i64).unwrap_or_default();
     format!("{time:.3}")
-}
-
-fn count_rows(findings: &Findings) -> usize {
-    findings.pairs.len() + findings.conflicts.len() + findings.pruned.len()
-}
-
-/// The runs in `findings`, those with the most rows first.
-fn iterate_runs(index: &Index, findings: &Findings) -> impl Iterator<Item = Result<RunSummary>> {
-    let transfers = findings.pairs.iter().chain(&findings.conflicts);
-    let ids = transfers.filter_map(|(_, saved)| saved.get_run());
-    let counts = ids.chain(findings.pruned.iter().map(|(_, run)| run.name.id)).counts();
-    let ids = counts.into_iter().sorted_by_key(|&(id, count)| (count, id.0)).rev();
-    ids.map(|(id, _)| Ok(index.read_run(id)?.summary))
 }
 
 fn describe_run(run: &RunSummary) -> String {
@@ -384,6 +327,8 @@ pub(crate) fn describe_transfer(index: &Index, saved: &SavedTransfer) -> Result<
         Source::KeylessProgram => "a command or program without a key".to_owned(),
         Source::Release1 => "release 1".to_owned(),
         Source::Program => "`transfer`, a gateway or another program".to_owned(),
+        Source::KeyedCommand => "`transfer --key`".to_owned(),
+        Source::GatewayFile => "a gateway's file".to_owned(),
     };
     let reference = match saved.get_reference() {
         Reference::Number(0) => String::new(),

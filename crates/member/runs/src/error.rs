@@ -18,7 +18,7 @@ pub enum RunError {
     Client(#[from] ClientError),
     #[error("the validators pruned height {0} while it was being read")]
     PrunedDuringRead(Height),
-    #[error("another run of this member is being paid, and did not finish within --timeout")]
+    #[error("other payments of this member held the payment lock until --timeout")]
     Contended,
     #[error("cannot predict the outcomes: {0}")]
     Prediction(String),
@@ -26,6 +26,8 @@ pub enum RunError {
     Index(rusqlite::Error),
     #[error("the payment index is damaged: {0}. To repair it, {REPAIR_ADVICE}")]
     DamagedIndex(&'static str),
+    #[error("the payment index has format version {0}, which a later release wrote")]
+    LaterIndex(u32),
 }
 
 impl From<rusqlite::Error> for RunError {

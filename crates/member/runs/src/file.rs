@@ -2,15 +2,16 @@
 
 use std::collections::HashMap;
 
-use silverbrook_table::{Row, Schema, parse_table};
+use silverbrook_table::{Row, Schema, parse_table_with_titles};
 use silverbrook_types::limits::MAX_REQUEST_OPERATIONS;
 use silverbrook_types::{
     AccountId, Amount, Height, Outcome, Reference, Transfer, format_cell, parse_cell,
 };
 
-use crate::RunName;
+use crate::fingerprint::Fingerprint;
+use crate::matching::Class;
 use crate::payment::Payment;
-use crate::reference::strip_zero_fraction;
+use crate::{POSSIBLE_DUPLICATE, RunName};
 
 const SCHEMA: Schema = Schema {
     required: &["from", "to", "amount"],
@@ -26,6 +27,17 @@ pub struct PaymentFile {
     pub(crate) origin: Option<Origin>,
     /// The first line whose `status` is that of a paid row, as in a report.
     paid_line_number: Option<usize>,
+    /// Whether every row's `reason` is that `--skip-paid` has held it.
+    is_held: bool,
+    /// Set if the rows are the transfers of one command.
+    pub(crate) call_class: Option<Class>,
+}
+
+/// What the user expects of a file.
+#[derive(Clone, Copy, Default)]
+pub struct ControlTotals {
+    pub amount: Option<u128>,
+    pub row_count: Option<usize>,
 }
 
 /// `reference` replaces that of `transfer`.
@@ -48,22 +60,25 @@ pub(crate) struct Origin {
 }
 
 impl PaymentFile {
-    /// Fails unless the amounts sum to `expected_total`, the value of `--expect-total`.
-    pub fn parse(bytes: &[u8], expected_total: Option<u128>) -> Result<Self, String> {
-        let file = Self::parse_rows(bytes, expected_total.is_some(), usize::MAX)?;
-        file.check_total(expected_total, "--expect-total")?;
-        Ok(file)
+    /// Fails unless the file has `totals`, the values of `--expect-total` and `--expect-rows`.
+    pub fn parse(bytes: &[u8], totals: ControlTotals) -> Result<Self, String> {
+        let file = Self::parse_rows(bytes, totals, usize::MAX)?;
+        file.check_total(totals.amount, "--expect-total")?;
+        file.check_row_count(totals.row_count, "--expect-rows").map(|()| file)
     }
 
-    /// With `has_control_total`, an amount such as `1,500` is read as a whole number. Any other
-    /// reading has a lower sum, so the caller confirms that one with [`Self::check_total`].
+    /// With either of `totals`, any line above the header is a title. With an expected amount, one such as
+    /// `1,500` is read as a whole number, since any other reading has a lower sum. The caller confirms both
+    /// with [`Self::check_total`] and [`Self::check_row_count`].
     pub fn parse_rows(
         bytes: &[u8],
-        has_control_total: bool,
+        totals: ControlTotals,
         max_row_count: usize,
     ) -> Result<Self, String> {
-        let (mut first_origin, mut paid_line_number) = (None, None);
-        let rows = parse_table(bytes, SCHEMA, |row| {
+        let (mut first_origin, mut paid_line_number, mut is_held) = (None, None, true);
+        let skips_any_title = totals.amount.is_some() || totals.row_count.is_some();
+        let rows = parse_table_with_titles(bytes, SCHEMA, skips_any_title, |row| {
+            is_held &= row.get_text("reason").starts_with(POSSIBLE_DUPLICATE);
             let origin = parse_origin(row)?;
             if *first_origin.get_or_insert_with(|| origin.clone()) != origin {
                 return Err("`source_run` differs from that of the first row; submit the rows of \
@@ -73,7 +88,7 @@ impl PaymentFile {
             if row.get_text("status") == Outcome::Applied.as_str() {
                 paid_line_number.get_or_insert(row.line_number);
             }
-            parse_row(row, has_control_total)
+            parse_row(row, totals.amount.is_some())
         });
         let rows = rows.map_err(|error| error.to_string())?;
         if rows.len() > max_row_count {
@@ -82,7 +97,7 @@ impl PaymentFile {
                 rows.len()
             ));
         }
-        Ok(Self { paid_line_number, ..Self::new(rows, first_origin.flatten())? })
+        Ok(Self { paid_line_number, is_held, ..Self::new(rows, first_origin.flatten())? })
     }
 
     /// The error names `parameter` as the source of `expected`.
@@ -119,9 +134,13 @@ impl PaymentFile {
         self.paid_line_number
     }
 
-    /// The run that this file or `key` names.
-    pub fn select_run(&self, key: Option<RunName>) -> Result<Option<RunName>, String> {
+    /// The run that this file or `key` names. Held rows were never sent, so they may start another run.
+    pub fn select_run(&mut self, key: Option<RunName>) -> Result<Option<RunName>, String> {
         match (self.get_source_run().cloned(), key) {
+            (Some(run), Some(key)) if run != key && self.is_held => {
+                self.origin = None;
+                Ok(Some(key))
+            }
             (Some(run), Some(key)) if run != key => Err(format!(
                 "these are rejected rows of the run {run}, but --key is {key}; leave out --key"
             )),
@@ -146,9 +165,13 @@ impl PaymentFile {
                 ));
             }
             for (row, row_index) in group.iter().zip(start..) {
-                let key = payment.get_row_id(row_index).map(|id| id.key);
+                let key =
+                    (payment.get_row_id(row_index).map(|id| id.recorded.fingerprint)).or(payment
+                        .id
+                        .map(|id| Fingerprint::from_digest(id.key))
+                        .filter(|_| !payment.has_row_ids()));
                 // The rows of one linked group may share an id.
-                if let Some((id, key)) = row.id.as_ref().zip(key.or(payment.id.map(|id| id.key)))
+                if let Some((id, key)) = row.id.as_ref().zip(key)
                     && let other = *id_lines.entry(key).or_insert(row.line_number)
                     && other < line_number
                 {
@@ -159,11 +182,23 @@ impl PaymentFile {
             start += group.len();
             payments.push(payment);
         }
-        Ok(Self { rows, payments, origin, paid_line_number: None })
+        Ok(Self {
+            rows,
+            payments,
+            origin,
+            paid_line_number: None,
+            is_held: false,
+            call_class: None,
+        })
     }
 
     pub(crate) fn get_rows(&self, payment: &Payment) -> &[PaymentRow] {
         &self.rows[payment.rows.clone()]
+    }
+
+    pub(crate) fn get_class(&self, payment: &Payment, row_index: usize) -> Class {
+        let is_strict = payment.get_row_id(row_index).is_some_and(|id| id.recorded.is_strict);
+        self.call_class.unwrap_or(if is_strict { Class::StrictRow } else { Class::Row })
     }
 
     /// The height through which an earlier command has compared `payment` with other payments.
@@ -252,7 +287,9 @@ fn parse_reference(cell: &str) -> Result<Reference, String> {
                 .to_owned(),
         );
     }
-    match parse_text(strip_zero_fraction(cell).unwrap_or(cell)) {
+    let integer = [".0", ".00", ",0", ",00"].iter().find_map(|suffix| cell.strip_suffix(suffix));
+    let integer = integer.filter(|text| matches!(text.parse(), Ok(Reference::Number(_))));
+    match parse_text(integer.unwrap_or(cell)) {
         text if text.is_empty() => Ok(Reference::default()),
         text => text.parse::<Reference>().map_err(|error| error.to_string()),
     }
@@ -271,7 +308,11 @@ mod tests {
     use super::*;
 
     fn parse_file(text: &str, expected_total: Option<u128>) -> Result<Vec<PaymentRow>, String> {
-        PaymentFile::parse(text.as_bytes(), expected_total).map(|file| file.rows)
+        PaymentFile::parse(
+            text.as_bytes(),
+            ControlTotals { amount: expected_total, row_count: None },
+        )
+        .map(|file| file.rows)
     }
 
     #[test]
@@ -293,7 +334,7 @@ mod tests {
     #[test]
     fn repeated_id_and_mixed_runs_are_refused() {
         for (text, expected) in [
-            ("from,to,amount,id\n0,1,5,a\n0,2,6,a\n", "line 3: `id` is \"a\", as on line 2"),
+            ("from,to,amount,id\n0,1,5,a\n0,2,6,A\n", "line 3: `id` is \"A\", as on line 2"),
             ("from,to,amount,source_run\n0,1,5,a@1\n0,2,6,b@1\n", "line 3: `source_run` differs"),
             ("from,to,amount,source_run\n0,1,5,a@1\n0,2,6,\n", "line 3: `source_run` differs"),
         ] {

@@ -31,16 +31,19 @@ fn digests_of_earlier_releases_are_unchanged() {
     let mut lines = vec![format!("guards {}", list_run_guards().iter().step_by(63).join(" "))];
     for text in IDS {
         let id = RowId::new(text);
-        lines.push(format!("id {text} {} {}", id.key, id.recorded.fingerprint.0));
+        // Format 4 recorded a damaged id by its ASCII characters.
+        let spellings = id.list_spellings(text);
+        let spelling = if text.contains('Ã') { spellings[1] } else { spellings[0] };
+        lines.push(format!("id {text} {} {}", id.key, spelling.0));
     }
-    let file = PaymentFile::parse_rows(ROWS.as_bytes(), false, 9).unwrap();
+    let file = PaymentFile::parse(ROWS.as_bytes(), Default::default()).unwrap();
     for text in NAMES {
         let name: RunName = text.parse().unwrap();
         lines.push(format!("run {text} {:?} {:?}", name.id, name.compute_second_id()));
         for payment in &file.payments {
             let rows = file.get_rows(payment);
             let keys = [0, 1].map(|occurrence| payment.compute_key(rows, &name, occurrence));
-            lines.push(format!("row {} {}", payment.format_id(&rows[0], keys[0]), keys[1]));
+            lines.push(format!("row {} {}", payment.format_id(&rows[0], keys[0], false), keys[1]));
         }
     }
     assert_eq!(lines, EXPECTED.lines().collect_vec());

@@ -5,9 +5,11 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 use silverbrook_client::{ClientError, EpochId};
 use silverbrook_types::{
-    Account, AccountId, Call, FeedTransfer, Height, KeyedRequest, LaneLink, MemberIndex, RequestId,
-    SignedRequest,
+    Account, AccountId, Call, FeedTransfer, Height, KeyedRequest, Lane, LaneLink, MemberIndex,
+    ROW_GUARD_ANNOTATION, RequestId, SignedRequest,
 };
+
+use crate::guard::CheckedCall;
 
 /// A height with its timestamp.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -25,6 +27,45 @@ pub struct Page<T> {
     pub is_caught_up: bool,
     /// Release 1 ordered the heights below this one, and recorded no runs.
     pub first_lane_height: Height,
+}
+
+/// A page of the lane `rows`, with the checked payments of the lane `keys` in its heights.
+pub(crate) struct CheckedPage {
+    /// Its links are those of both lanes, by height.
+    pub rows: Page<KeyedRequest>,
+    pub keys_gap: Option<LedgerTime>,
+    /// Whether either lane has any link in these heights.
+    pub has_links: bool,
+}
+
+impl<T> From<&LaneLink<T>> for LedgerTime {
+    fn from(link: &LaneLink<T>) -> Self {
+        Self { height: link.height, timestamp_ms: link.timestamp_ms }
+    }
+}
+
+/// Reads above `after`, and waits up to `wait` for a link of the lane `rows`.
+pub(crate) async fn read_checked_requests(
+    ledger: &impl Ledger,
+    mut after: Height,
+    wait: Duration,
+) -> Result<CheckedPage, ClientError> {
+    let mut rows = ledger.read_lane(after, wait).await?;
+    let (mut keys_gap, mut has_links) = (None, !rows.links.is_empty());
+    while after < rows.end.height {
+        let page = ledger.read_keys(after, Duration::ZERO).await?;
+        for mut link in page.links.into_iter().filter(|link| link.height <= rows.end.height) {
+            has_links = true;
+            link.entries.retain(|request| {
+                request.calls.iter().any(|call| call.annotation == ROW_GUARD_ANNOTATION)
+                    || CheckedCall::decode_all(request).next().is_some()
+            });
+            rows.links.extend((!link.entries.is_empty()).then_some(link));
+        }
+        (keys_gap, after) = (page.gap.or(keys_gap), page.end.height);
+    }
+    rows.links.sort_by_key(|link| link.height);
+    Ok(CheckedPage { rows, keys_gap, has_links })
 }
 
 #[expect(async_fn_in_trait, reason = "a command drives these futures on one thread")]
@@ -55,8 +96,12 @@ pub trait Ledger {
         wait: Duration,
     ) -> Result<Page<KeyedRequest>, ClientError>;
 
-    /// Reads the lane `keys` above `after`.
-    async fn read_keys(&self, after: Height) -> Result<Page<KeyedRequest>, ClientError>;
+    /// The same for the lane `keys`.
+    async fn read_keys(
+        &self,
+        after: Height,
+        wait: Duration,
+    ) -> Result<Page<KeyedRequest>, ClientError>;
 
     /// Reads the feed above `after`, which is below a finalized height. The page may end once it
     /// has `limit` entries.
@@ -69,17 +114,15 @@ pub trait Ledger {
     /// Returns `None` for an account that does not exist.
     async fn read_accounts(&self, ids: &[AccountId]) -> Result<Vec<Option<Account>>, ClientError>;
 
-    /// Signs a request of the lane `rows`. Its id is the successor of `previous_id`, if that is given.
+    /// Signs a request. Its id is the successor of `previous_id`, if that is given.
     fn sign_calls(
         &self,
         previous_id: Option<RequestId>,
         calls: Vec<Call>,
+        lane: Lane,
         checked_height: Height,
         expiry_ms: u64,
     ) -> Result<SignedRequest, ClientError>;
-
-    /// Whether a validator refuses `request`, which a row guard conflicts with. Those of release 2 do not.
-    async fn confirm_exclusion(&self, request: &SignedRequest) -> bool;
 
     /// Sends `request` until it is saved or has expired.
     async fn send_request(

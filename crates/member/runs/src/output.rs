@@ -5,12 +5,17 @@ use std::io::Write;
 use silverbrook_api::write_rows;
 use silverbrook_types::{Outcome, format_cell};
 
-use crate::{LedgerTime, PaymentFile, RunResult, explain_rejection, format_time};
+use crate::{LedgerTime, PaymentFile, RowState, RunResult, explain_rejection, format_time};
 
 pub const REJECTED_COLUMNS: [&str; 9] =
     ["from", "to", "amount", "reference", "linked", "source_line", "reason", "id", "source_run"];
 /// The status of a row that a dry run predicts to apply.
 pub const WOULD_APPLY: &str = "would_apply";
+
+/// The status of a row that `--skip-paid` holds.
+pub const POSSIBLE_DUPLICATE: &str = "possible_duplicate";
+const HELD_REASON: &str =
+    "it matches an earlier payment; delete it if it is paid, or else submit it with --repeat";
 
 /// What a report says about one row.
 pub struct RowReport {
@@ -39,6 +44,8 @@ impl PaymentFile {
         let rows = self.rows.iter().zip(reports).map(|(row, report)| {
             let reason =
                 report.outcome.and_then(|outcome| explain_rejection(&row.transfer, outcome));
+            let reason =
+                reason.or((report.status == POSSIBLE_DUPLICATE).then(|| HELD_REASON.into()));
             let result = (report.status, reason, report.is_payment);
             let time = report.position.map(|(time, _)| format_time(time.timestamp_ms));
             let position = report.position.map(|(time, index)| (time.height, index)).unzip();
@@ -47,7 +54,7 @@ impl PaymentFile {
         write_rows(output, &list_report_columns(payment_column), rows)
     }
 
-    /// Writes the rows that were or would be rejected, as a file that [`Self::parse`] reads.
+    /// Writes the rows that are held, or were or would be rejected, as a file that [`Self::parse`] reads.
     /// The file names the run, and gives each row its identity in it.
     pub fn write_rejected_rows(&self, result: &RunResult, output: impl Write) -> csv::Result<()> {
         self.write_rejections(
@@ -79,9 +86,13 @@ impl PaymentFile {
         });
         let rejections = rows.filter_map(|(payment_index, payment, row_index)| {
             let row = &self.rows[row_index];
-            let reason = row.describe_rejection(get_outcome(row_index)?)?;
+            let is_held = run.is_some_and(|run| run.rows[row_index] == RowState::Held);
+            let reason = match is_held {
+                true => format!("{POSSIBLE_DUPLICATE}: {HELD_REASON}"),
+                false => row.describe_rejection(get_outcome(row_index)?)?,
+            };
             let id = match run {
-                Some(run) => format_cell(&payment.format_id(row, run.keys[payment_index])),
+                Some(run) => format_cell(&payment.format_id(row, run.keys[payment_index], is_held)),
                 None => format_cell(row.id.as_deref().unwrap_or_default()),
             };
             Some((row.format_cells(), row.line_number, reason, id, &origin))

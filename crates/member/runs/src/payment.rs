@@ -7,7 +7,6 @@ use std::ops::Range;
 use itertools::Itertools;
 use silverbrook_types::{AccountId, Amount, Call, KeyDigest, Reference, Transfer, encode};
 
-use crate::reference::list_reference_fingerprints;
 use crate::row_id::{IdKind, RowId, count_id_calls, encode_ids, join_digests};
 use crate::{PaymentRow, RunName};
 
@@ -27,8 +26,6 @@ pub(crate) struct Payment {
 #[derive(Clone, Copy)]
 pub(crate) struct PaymentId {
     pub key: KeyDigest,
-    /// `None` for a generated id.
-    pub kind: Option<IdKind>,
     /// Whether the id is a generated one, of a payment with these contents.
     pub is_unchanged: bool,
 }
@@ -44,18 +41,11 @@ impl Payment {
         let id = rows.iter().find_map(|row| row.id.as_deref()).and_then(|text| {
             if let Some(key) = parse_generated_id(text) {
                 let is_unchanged = text == format_generated_id(key, contents);
-                return Some(PaymentId { key, kind: None, is_unchanged });
+                return Some(PaymentId { key, is_unchanged });
             }
-            let RowId { key, recorded, .. } = *row_ids.iter().flatten().next()?;
-            let is_stable = rows.len() == 1 && recorded.is_stable;
-            let kind = Some(if is_stable { IdKind::Stable } else { IdKind::Unstable });
-            Some(PaymentId { key, kind, is_unchanged: false })
+            Some(PaymentId { key: row_ids.iter().flatten().next()?.key, is_unchanged: false })
         });
         Self { rows: start..start + rows.len(), contents, id, row_ids }
-    }
-
-    pub fn get_id_kind(&self) -> Option<IdKind> {
-        self.id?.kind
     }
 
     /// `row_index` counts the rows of the file.
@@ -96,7 +86,11 @@ impl Payment {
         rows: &[PaymentRow],
         key: KeyDigest,
     ) -> impl Iterator<Item = Call> + use<> {
-        let annotation = self.get_id_kind().map(|kind| encode(&kind)).unwrap_or_default();
+        let annotation = match self.row_ids[..] {
+            [] => Vec::new(),
+            [Some(id)] => encode(&IdKind::Exact(id.recorded)),
+            _ => encode(&IdKind::Group),
+        };
         let mut call = Call { key: Some(key), annotation, ..Call::default() };
         rows.iter().for_each(|row| call.push_transfer(row.transfer, row.reference.clone()));
         let id_keys = self.needs_id_calls().then(|| encode_ids(key, &self.row_ids));
@@ -109,41 +103,22 @@ impl Payment {
     }
 
     fn needs_id_calls(&self) -> bool {
-        self.row_ids.len() > 1 || self.iterate_row_ids().any(|id| !id.is_spelled_by_key())
+        self.row_ids.len() > 1
     }
 
-    /// The id under which `row`, of this payment with `key`, is written to a file of rejected rows.
-    pub fn format_id(&self, row: &PaymentRow, key: KeyDigest) -> String {
-        match self.get_id_kind() {
-            Some(_) => row.id.as_deref().unwrap_or_default().to_owned(),
-            None => format_generated_id(key, self.contents),
+    /// The id under which `row`, of this payment with `key`, is written to a file of rejected rows. That of a
+    /// held row does not show it as unchanged, so it is compared with all payments again.
+    pub fn format_id(&self, row: &PaymentRow, key: KeyDigest, is_held: bool) -> String {
+        match self.has_row_ids() {
+            true => row.id.as_deref().unwrap_or_default().to_owned(),
+            false if is_held => format!("{GENERATED_PREFIX}{key}-held"),
+            false => format_generated_id(key, self.contents),
         }
     }
 }
 
 pub(crate) fn create_empty_call(key: KeyDigest) -> Call {
     Call { key: Some(key), ..Call::default() }
-}
-
-/// Keys for each payee and reference, and each id, of a linked group. A file's row and another payment
-/// both carry one, so the ledger orders the second only if its command has seen the first.
-pub(crate) fn iterate_reference_keys(rows: &[PaymentRow]) -> impl Iterator<Item = KeyDigest> {
-    let keys = rows.iter().flat_map(|row| list_reference_keys(&row.transfer, &row.reference));
-    keys.chain(iterate_id_guard_keys(rows)).unique()
-}
-
-/// Those of [`iterate_reference_keys`] that stand for an id.
-pub(crate) fn iterate_id_guard_keys(rows: &[PaymentRow]) -> impl Iterator<Item = KeyDigest> {
-    let ids = rows.iter().filter_map(parse_row_id).flat_map(|id| id.list_guard_fingerprints());
-    ids.map(|fingerprint| KeyDigest::compute("id guard", &fingerprint))
-}
-
-/// Two transfers to one payee whose references resemble each other share one of these.
-pub(crate) fn list_reference_keys(transfer: &Transfer, reference: &Reference) -> Vec<KeyDigest> {
-    let fingerprints = list_reference_fingerprints(transfer, reference).into_iter();
-    fingerprints
-        .map(|(fingerprint, _)| KeyDigest::compute("reference guard", &fingerprint))
-        .collect()
 }
 
 /// A digest of the accounts, amounts and references of a linked group, in any order.
@@ -165,13 +140,9 @@ fn list_contents<'a>(rows: impl Iterator<Item = (&'a Transfer, Reference)>) -> V
     contents.sorted().collect()
 }
 
-fn parse_row_id(row: &PaymentRow) -> Option<RowId> {
-    get_user_id(row).map(RowId::new)
-}
-
 /// `None` also for a generated id.
-pub(crate) fn get_user_id(row: &PaymentRow) -> Option<&str> {
-    row.id.as_deref().filter(|text| parse_generated_id(text).is_none())
+fn parse_row_id(row: &PaymentRow) -> Option<RowId> {
+    row.id.as_deref().filter(|text| parse_generated_id(text).is_none()).map(RowId::new)
 }
 
 fn format_generated_id(key: KeyDigest, contents: KeyDigest) -> String {

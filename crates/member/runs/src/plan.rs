@@ -2,35 +2,35 @@
 //!
 //! 1. A row is paid if its run has paid a row with its identity and contents.
 //! 2. The file holds every row that its run has paid. Otherwise it was edited, or is another run.
-//! 3. No unpaid row resembles a payment outside the run, nor a corrected rejected row one within it.
+//! 3. No unpaid row matches a payment outside the run, nor a corrected rejected row one within it.
 //! 4. No payment that could change these answers is unknown because of pruning.
 //!
-//! `--skip-paid` counts the resembling rows of rules 2 and 3 as paid. `--repeat` waives rule 3.
+//! `--skip-paid` counts or holds the rows that break rule 3. `--repeat` leaves of that rule only equal ids.
 
 use std::collections::{HashMap, HashSet};
-use std::rc::Rc;
+use std::ops::ControlFlow;
 
 use itertools::Itertools;
 use silverbrook_types::{AccountId, Amount, Height, KeyDigest, Transfer};
 
 use crate::doubt::DoubtBuilder;
 use crate::error::Result;
-use crate::identity::Unmatched;
+use crate::matching::{Class, Match, Matcher, Rule, TransferSet};
 use crate::payment::{Payment, compute_contents};
+use crate::programs::ProgramPayments;
 use crate::record::SavedTransfer;
+use crate::row_id::compute_key_fingerprint;
 use crate::run::RowRecord;
-use crate::similarity::{Findings, Identity, search_index, search_transfers};
-use crate::skipped_rows::{list_skip_markers, move_reused_pairs};
-use crate::{Index, PaymentFile, PaymentRow, RunError, RunName};
+use crate::{Index, LedgerTime, PaymentFile, PaymentRow, RunError, RunName};
 
 /// What the flags say about a file.
 #[derive(Clone, Debug, Default)]
 pub struct Intent {
     /// The value of `--key`. Without one, a file starts a run with a generated name.
     pub name: Option<RunName>,
-    /// The rows differ from every payment outside the run.
+    /// A row differs from every payment outside the run that has another id, or none.
     pub is_repeat: bool,
-    /// A row that resembles a payment with its payee and amount is that payment.
+    /// A row that matches a payment is left out.
     pub skips_paid: bool,
     /// No row of the file was paid before this time, so pruned history before it is irrelevant.
     pub earliest_payment_ms: u64,
@@ -42,32 +42,21 @@ pub(crate) struct Plan {
     pub records: Vec<Option<RowRecord>>,
     /// For each payment. That of a paid one is unspecified.
     pub keys: Vec<KeyDigest>,
-    /// For the rows that a payment outside the run stands for.
-    pub skip_markers: Vec<KeyDigest>,
-}
-
-/// What remains after rule 1.
-pub(crate) struct Mismatch<'a> {
-    /// The run's paid rows that the file does not hold unchanged.
-    pub missing: Vec<&'a SavedTransfer>,
-    /// The rows that resemble those.
-    pub edited: Findings,
-    /// The payments that are neither paid nor edited.
-    pub unpaid: Vec<&'a Payment>,
-    /// What those resemble outside the run.
-    pub outside: Findings,
+    /// The first row of each payment that is not sent because it may be paid.
+    pub held_rows: HashSet<usize>,
 }
 
 /// The rows of one call.
 pub(crate) type SavedGroup<'a> = &'a [SavedTransfer];
 
-/// `start_ms` is the ledger's time when the command started.
+/// `start` is the ledger's time when the command started.
 pub(crate) fn plan_run(
     index: &Index,
+    programs: &ProgramPayments,
     file: &PaymentFile,
     run: &RunName,
     intent: &Intent,
-    start_ms: u64,
+    start: LedgerTime,
 ) -> Result<Plan> {
     let stored = index.read_run(run.id)?;
     let mut summary = stored.summary;
@@ -86,54 +75,49 @@ pub(crate) fn plan_run(
     let (paid, rejected): (Vec<_>, Vec<_>) =
         groups.partition(|group| group[0].outcome.is_payment());
     let mut plan = Plan { records: vec![None; file.rows.len()], ..Plan::default() };
+    let unmatched = plan.match_identities(file, &paid, &rejected);
+    if !unmatched.missing.is_empty() {
+        return Err(doubts.describe_missing_rows(&unmatched.missing)?.into());
+    }
 
-    let Unmatched { missing, mut edited, earlier } =
-        plan.match_identities(file, run, &paid, &rejected);
-    let unidentified = plan.list_unpaid(file, &edited);
-    let similar = search_transfers(file, &unidentified, &list_unclaimed(&missing, &edited));
-    edited.pairs.extend(similar.pairs);
-    edited.conflicts.extend(similar.conflicts);
-    let (unpaid, unclaimed) = (plan.list_unpaid(file, &edited), list_unclaimed(&missing, &edited));
-    edited.conflicts.extend(find_equal_amounts(file, &unpaid, &unclaimed));
-
-    let (unpaid, mut outside) = (plan.list_unpaid(file, &edited), Findings::default());
-    let search_outside = || search_index(index, file, &unpaid, Identity::Run(run.id));
-    // Only its own run can have paid a row of a repeat.
-    let gap = if intent.is_repeat {
-        index.find_uncovered_gap()?
-    } else {
-        outside = search_outside()?;
-        move_reused_pairs(index, file, &mut outside)?;
-        let corrected = list_corrected(plan.list_unpaid(file, &outside), &rejected);
-        let similar = match file.origin {
-            Some(_) => search_transfers(file, &corrected, &earlier),
-            None => search_whole_file(file, corrected, &paid, &rejected),
-        };
-        outside.conflicts.extend(similar.pairs.into_iter().chain(similar.conflicts));
-        // A pruned run that the file resembles is the more specific doubt.
-        index.find_gap()?.filter(|_| outside.pruned.is_empty())
+    let unpaid = plan.list_unpaid(file);
+    let matcher = Matcher {
+        file,
+        index: Some(index),
+        others: &programs.found,
+        is_included: &|saved| saved.get_run() != Some(run.id),
+        is_repeat: intent.is_repeat,
+        timestamp_ms: start.timestamp_ms,
     };
+    let mut matches = matcher.find_matches(&unpaid)?;
+    let corrected = list_corrected(unpaid.clone(), &rejected);
+    let (corrected, earlier) = match file.origin {
+        Some(_) => (corrected, unmatched.earlier),
+        None => (select_corrections(file, corrected, &paid, &rejected), paid.clone()),
+    };
+    if !corrected.is_empty() {
+        let others = &TransferSet::new(earlier.into_iter().flatten());
+        let own_run = Matcher { index: None, others, is_included: &|_| true, ..matcher };
+        matches.extend(own_run.find_matches(&corrected)?);
+        matches.sort_by_key(|found| (found.row_index, found.rule));
+        matches.dedup_by_key(|found| found.row_index);
+    }
+    let gap =
+        if intent.is_repeat { index.find_uncovered_gap()? } else { programs.find_gap(index)? };
     if let Some(gap) = gap.filter(|gap| gap.timestamp_ms >= intent.earliest_payment_ms)
         && !unpaid.is_empty()
     {
         return Err(doubts.describe_gap(gap).into());
     }
     if intent.is_repeat && intent.name.is_none() {
-        doubts.check_repeat_is_reported(&search_outside()?, start_ms)?;
+        let is_included = &|saved: &SavedTransfer| saved.get_run().is_some_and(|id| id != run.id);
+        let runs = Matcher { is_repeat: false, is_included, ..matcher }.find_matches(&unpaid)?;
+        doubts.check_repeat_is_reported(&runs, start.timestamp_ms)?;
     }
-    let mismatch = Mismatch { missing, edited, unpaid, outside };
-    let Mismatch { missing, edited, outside, .. } = &mismatch;
-    if !(missing.is_empty() || intent.skips_paid && edited.is_paired()) {
-        return Err(doubts.describe_missing_rows(&mismatch)?.into());
+    if !(matches.is_empty() || intent.skips_paid) {
+        return Err(doubts.describe_matches(&matches)?.into());
     }
-    if !(outside.is_empty() || intent.skips_paid && outside.is_paired()) {
-        return Err(doubts.describe_similar_rows(&mismatch)?.into());
-    }
-    for (row_index, saved) in edited.pairs.iter().chain(&outside.pairs) {
-        plan.records[*row_index] = Some(RowRecord::new(saved));
-    }
-    plan.skip_markers = list_skip_markers(index, file, outside)?;
-
+    plan.skip_matches(index, file, &unpaid, &matches)?;
     plan.assign_keys(file, run, &paid);
     plan.match_rejections(file, rejected);
     Ok(plan)
@@ -142,6 +126,36 @@ pub(crate) fn plan_run(
 impl Plan {
     pub fn is_paid(&self, payment: &Payment) -> bool {
         self.records[payment.rows.start].is_some_and(|record| record.outcome.is_payment())
+    }
+
+    pub fn is_held(&self, payment: &Payment) -> bool {
+        self.held_rows.contains(&payment.rows.start)
+    }
+
+    /// Counts a payment with a match as paid if each of its rows is, and holds it otherwise.
+    fn skip_matches(
+        &mut self,
+        index: &Index,
+        file: &PaymentFile,
+        unpaid: &[&Payment],
+        matches: &[Match],
+    ) -> Result<()> {
+        let rules: HashMap<_, _> = matches.iter().map(|it| (it.row_index, it.rule)).collect();
+        let mut counted = HashSet::new();
+        for payment in unpaid.iter().filter(|it| it.rows.clone().any(|it| rules.contains_key(&it)))
+        {
+            let mut records = Vec::new();
+            for row_index in payment.rows.clone().filter(|it| rules.get(it) == Some(&Rule::Id)) {
+                let saved = find_strict_payment(index, file, payment, row_index, &mut counted)?;
+                records.extend(saved.map(|saved| Some(RowRecord::new(&saved))));
+            }
+            if records.len() == payment.rows.len() {
+                self.records[payment.rows.clone()].copy_from_slice(&records);
+            } else {
+                self.held_rows.insert(payment.rows.start);
+            }
+        }
+        Ok(())
     }
 
     /// Numbers identical rows so that none gets the key of a paid one.
@@ -165,7 +179,7 @@ impl Plan {
     fn match_rejections(&mut self, file: &PaymentFile, rejected: Vec<SavedGroup>) {
         let rejections =
             rejected.into_iter().into_group_map_by(|group| compute_group_contents(group));
-        let unpaid = self.list_unpaid(file, &Findings::default()).into_iter();
+        let unpaid = self.list_unpaid(file).into_iter();
         let unpaid = unpaid.filter(|payment| rejections.contains_key(&payment.contents));
         for (contents, payments) in unpaid.into_group_map_by(|payment| payment.contents) {
             let groups = rejections[&contents].iter().tail(payments.len());
@@ -176,22 +190,49 @@ impl Plan {
         }
     }
 
-    /// The unpaid payments that have no row in `findings`.
-    pub fn list_unpaid<'a>(&self, file: &'a PaymentFile, findings: &Findings) -> Vec<&'a Payment> {
-        let found = findings.pairs.iter().chain(&findings.conflicts);
-        let found_rows: HashSet<_> = found.map(|&(row_index, _)| row_index).collect();
-        let is_unpaid = |payment: &&Payment| {
-            !self.is_paid(payment) && !payment.rows.clone().any(|index| found_rows.contains(&index))
-        };
-        file.payments.iter().filter(is_unpaid).collect()
+    pub fn list_unpaid<'a>(&self, file: &'a PaymentFile) -> Vec<&'a Payment> {
+        file.payments.iter().filter(|it| !self.is_paid(it) && !self.is_held(it)).collect()
     }
 
     /// `group` has the contents of `payment`.
     pub fn set_records(&mut self, file: &PaymentFile, payment: &Payment, group: SavedGroup) {
-        for (row_index, saved) in pair_by_amount(file, payment, group).into_iter().flatten() {
+        let get_order = |transfer: &Transfer| (get_credit(transfer), transfer.from);
+        let rows = payment.rows.clone().sorted_by_key(|&it| get_order(&file.rows[it].transfer));
+        for (row_index, saved) in rows.zip(group.iter().sorted_by_key(|it| get_order(&it.transfer)))
+        {
             self.records[row_index] = Some(RowRecord::new(saved));
         }
     }
+}
+
+/// A payment with the strict id, the payee and the amount of a row. Adds its position to `counted`, since the
+/// rows of a linked group may share an id.
+fn find_strict_payment(
+    index: &Index,
+    file: &PaymentFile,
+    payment: &Payment,
+    row_index: usize,
+    counted: &mut HashSet<i64>,
+) -> Result<Option<SavedTransfer>> {
+    let Some(id) = payment.get_row_id(row_index).filter(|id| id.recorded.is_strict) else {
+        return Ok(None);
+    };
+    let (credit, mut found) = (get_credit(&file.rows[row_index].transfer), None);
+    // A row of an earlier format has this id's key only if it has the same text.
+    for (fingerprint, class) in
+        [(id.recorded.fingerprint, Class::StrictRow), (compute_key_fingerprint(id.key), Class::Row)]
+    {
+        index.visit_transfers(fingerprint, class, |saved| {
+            if found.is_none()
+                && get_credit(&saved.transfer) == credit
+                && counted.insert(saved.get_position())
+            {
+                found = Some(saved);
+            }
+            if found.is_some() { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+        })?;
+    }
+    Ok(found)
 }
 
 /// The payments that differ from what their run has rejected under their ids.
@@ -206,16 +247,16 @@ fn list_corrected<'a>(mut payments: Vec<&'a Payment>, rejected: &[SavedGroup]) -
     payments
 }
 
-/// Compares the possible corrections among `payments` with all that their run has paid. If `file` lacks a
-/// rejected row, any row that the run has not sent may be its correction, whatever their fields are.
-fn search_whole_file(
+/// The possible corrections among `payments` of a run's whole file. If `file` lacks a rejected row, any row
+/// that the run has not sent may be its correction, whatever their fields are.
+fn select_corrections<'a>(
     file: &PaymentFile,
-    mut payments: Vec<&Payment>,
+    mut payments: Vec<&'a Payment>,
     paid: &[SavedGroup],
     rejected: &[SavedGroup],
-) -> Findings {
+) -> Vec<&'a Payment> {
     if rejected.is_empty() {
-        return Findings::default();
+        return Vec::new();
     }
     let get_fields =
         |row: &PaymentRow| (row.transfer.from, get_credit(&row.transfer), row.reference.clone());
@@ -229,7 +270,7 @@ fn search_whole_file(
         .flatten()
         .into_group_map_by(|saved| get_saved_fields(saved));
     if sent.iter().all(|(fields, rows)| file_counts.get(fields) >= Some(&rows.len())) {
-        return Findings::default();
+        return Vec::new();
     }
     // A rejection that precedes an equal payment may be that payment's earlier attempt.
     let count_distinct_rows = |rows: &[&SavedTransfer]| {
@@ -245,53 +286,11 @@ fn search_whole_file(
         let mut fields = file.get_rows(payment).iter().map(get_fields);
         fields.any(|fields| file_counts.get(&fields) > sent_counts.get(&fields))
     });
-    search_transfers(file, &payments, &paid.iter().copied().flatten().collect_vec())
-}
-
-/// The transfers of `missing` that no row in `findings` resembles.
-fn list_unclaimed<'a>(
-    missing: &[&'a SavedTransfer],
-    findings: &Findings,
-) -> Vec<&'a SavedTransfer> {
-    let found = findings.pairs.iter().chain(&findings.conflicts);
-    let positions: HashSet<_> = found.map(|(_, saved)| saved.get_position()).collect();
-    missing.iter().copied().filter(|saved| !positions.contains(&saved.get_position())).collect()
-}
-
-/// The rows with the payee and amount of one of `transfers`, whose reference they may have replaced.
-fn find_equal_amounts(
-    file: &PaymentFile,
-    payments: &[&Payment],
-    transfers: &[&SavedTransfer],
-) -> Vec<(usize, Rc<SavedTransfer>)> {
-    let by_credit: HashMap<_, _> =
-        transfers.iter().map(|&saved| (get_credit(&saved.transfer), saved)).collect();
-    let row_indices = payments.iter().flat_map(|payment| payment.rows.clone());
-    let matches = row_indices.filter_map(|row_index| {
-        let &saved = by_credit.get(&get_credit(&file.rows[row_index].transfer))?;
-        Some((row_index, saved.clone().into()))
-    });
-    matches.collect()
+    payments
 }
 
 fn get_credit(transfer: &Transfer) -> (AccountId, Amount) {
     (transfer.to, transfer.amount)
-}
-
-/// Pairs the rows of `payment` with those of `group`, if they have the same payees and amounts.
-pub(crate) fn pair_by_amount<'a>(
-    file: &PaymentFile,
-    payment: &Payment,
-    group: SavedGroup<'a>,
-) -> Option<Vec<(usize, &'a SavedTransfer)>> {
-    let get_order = |transfer: &Transfer| (get_credit(transfer), transfer.from);
-    let rows = payment.rows.clone().sorted_by_key(|&index| get_order(&file.rows[index].transfer));
-    let pairs =
-        rows.zip(group.iter().sorted_by_key(|saved| get_order(&saved.transfer))).collect_vec();
-    let is_equal = |&(index, saved): &(usize, &SavedTransfer)| {
-        get_credit(&file.rows[index].transfer) == get_credit(&saved.transfer)
-    };
-    (payment.rows.len() == group.len() && pairs.iter().all(is_equal)).then_some(pairs)
 }
 
 pub(crate) fn compute_group_contents(group: SavedGroup) -> KeyDigest {

@@ -7,19 +7,15 @@ use itertools::Itertools;
 use silverbrook_submitter::CallRecord;
 use silverbrook_types::limits::MAX_ANNOTATION_BYTES;
 use silverbrook_types::{
-    Call, Height, KeyDigest, KeyedCall, KeyedRequest, Outcome, Reference, RequestId, TextReference,
-    Transfer, encode,
+    Call, FeedTransfer, Height, KeyDigest, KeyedCall, KeyedRequest, Outcome, Reference, RequestId,
+    TextReference, Transfer, encode,
 };
 
-use crate::fingerprint::{Fingerprint, ReferenceClass, classify_reference};
+use crate::fingerprint::Fingerprint;
+use crate::matching::Class;
 use crate::name::RunId;
-use crate::reference::list_reference_fingerprints;
-use crate::row_id::{IdKind, RecordedId, RowId, compute_text_checksum, get_text_checksum};
-use crate::spreadsheet::round_long_integer;
+use crate::row_id::{IdKind, RecordedId, compute_key_fingerprint};
 use crate::{LedgerTime, RunName};
-
-/// A run's summary keeps this many fingerprints of each kind.
-const SAMPLES_PER_KIND: usize = 4;
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) enum Header {
@@ -27,11 +23,12 @@ pub(crate) enum Header {
     Opening { name: RunName, is_repeat: bool, checkpoint: Checkpoint },
     /// Each further one.
     Continuation(RunId),
-    /// A command's single call.
+    /// A command's single call, in formats 3 and 4.
     Call(Checkpoint),
 }
 
-/// Records earlier runs again, so that they outlast the pruning of their own heights.
+/// Formats 3 and 4 recorded earlier runs again, so that they outlasted the pruning of their own heights. Now
+/// only `height` is set, to the height that the plan has seen.
 #[derive(Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Checkpoint {
     /// `runs` count the rows through this height.
@@ -50,8 +47,8 @@ pub struct RunSummary {
     pub last_timestamp_ms: u64,
     pub row_count: u64,
     pub amount: u128,
-    /// The lowest fingerprints of each kind, by which a file of a pruned run is recognized.
-    pub(crate) samples: [Vec<Fingerprint>; 3],
+    /// Unused, but part of a checkpoint's encoding.
+    _samples: [Vec<Fingerprint>; 3],
 }
 
 /// The result of one call.
@@ -85,22 +82,13 @@ pub(crate) enum Source {
     Command,
     /// Any client of release 1.
     Release1,
-    /// A gateway, `transfer --key` or another program with a key. In an index that format version 3
-    /// wrote, also the next variant.
+    /// A program with a key. In an index of format 4, also the last two variants, and in one of format 3 the
+    /// last three.
     Program,
     /// A program without a key, or `transfer` without one in format version 2.
     KeylessProgram,
-}
-
-/// The kind of identifier that the user gave a transfer. Two different identifiers of one kind
-/// declare two payments, however alike.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum Namespace {
-    Anonymous,
-    StableId,
-    IdempotencyKey,
-    /// No transfer has it. The fingerprint is the key of a call of `transfer` or `open-account`.
-    CallKey,
+    KeyedCommand,
+    GatewayFile,
 }
 
 /// The annotation of a row in format version 2, which had no header.
@@ -157,12 +145,12 @@ impl RunSummary {
             last_timestamp_ms: 0,
             row_count: 0,
             amount: 0,
-            samples: Default::default(),
+            _samples: Default::default(),
         }
     }
 
-    /// Counts `saved`, whose fingerprints are `fingerprints`, if it is paid.
-    pub(crate) fn add_transfer(&mut self, saved: &SavedTransfer, fingerprints: &[Fingerprint]) {
+    /// Counts `saved` if it is paid.
+    pub(crate) fn add_transfer(&mut self, saved: &SavedTransfer) {
         if !saved.outcome.is_payment() {
             return;
         }
@@ -170,19 +158,6 @@ impl RunSummary {
         self.last_timestamp_ms = self.last_timestamp_ms.max(saved.time.timestamp_ms);
         self.row_count += 1;
         self.amount += u128::from(saved.transfer.amount.0);
-        let partial = saved.list_partial_fingerprints();
-        for &fingerprint in fingerprints {
-            let fingerprint = if partial.contains(&fingerprint) {
-                fingerprint.mark_partial()
-            } else {
-                fingerprint
-            };
-            let samples = &mut self.samples[fingerprint.kind() as usize];
-            if let Err(index) = samples.binary_search(&fingerprint) {
-                samples.insert(index, fingerprint);
-                samples.truncate(SAMPLES_PER_KIND);
-            }
-        }
     }
 }
 
@@ -205,6 +180,12 @@ impl From<&CallRecord> for SavedCall {
 }
 
 impl SavedTransfer {
+    pub fn new(time: LedgerTime, entry: FeedTransfer, source: Source) -> Self {
+        let FeedTransfer { index, request, transfer, text_reference, outcome, .. } = entry;
+        let (request_id, key, id_kind) = (request.id, None, None);
+        Self { time, index, request_id, transfer, text_reference, outcome, source, key, id_kind }
+    }
+
     /// Increases with the ledger's total order.
     pub fn get_position(&self) -> i64 {
         compute_position(self.time.height, self.index)
@@ -218,83 +199,39 @@ impl SavedTransfer {
         if let Source::Run(id) = self.source { Some(id) } else { None }
     }
 
-    pub fn has_stable_id(&self) -> bool {
-        self.id_kind == Some(IdKind::Stable)
-            || self.get_recorded_id().is_some_and(|id| id.is_stable)
+    pub fn get_exact_id(&self) -> Option<RecordedId> {
+        if let Some(IdKind::Exact(id)) = self.id_kind { Some(id) } else { None }
     }
 
-    /// Whether its id has the spelling of `id`.
-    pub fn has_id(&self, id: &RowId) -> bool {
-        match (self.get_recorded_id(), self.id_kind.and(self.key)) {
-            (Some(recorded), _) => recorded.fingerprint == id.recorded.fingerprint,
-            (None, Some(key)) => {
-                key == id.key || Fingerprint::from_id(key) == id.recorded.fingerprint
-            }
-            (None, None) => false,
-        }
-    }
-
-    /// Whether the key of its call is that of the id `text`.
-    pub fn has_exact_id(&self, text: &str) -> bool {
-        self.key.map(get_text_checksum) == Some(compute_text_checksum(text))
-            && self.has_id(&RowId::new(text))
-    }
-
-    pub fn get_recorded_id(&self) -> Option<RecordedId> {
-        if let Some(IdKind::Recorded(id)) = self.id_kind { Some(id) } else { None }
-    }
-
-    pub fn get_namespace(&self) -> Namespace {
+    pub fn get_class(&self) -> Class {
         match self.source {
-            Source::Program => Namespace::IdempotencyKey,
-            _ if self.has_stable_id() => Namespace::StableId,
-            _ => Namespace::Anonymous,
+            _ if self.get_exact_id().is_some_and(|id| id.is_strict) => Class::StrictRow,
+            Source::Run(_) | Source::GatewayFile => Class::Row,
+            Source::KeyedCommand | Source::Program => Class::Keyed,
+            Source::Command | Source::Release1 | Source::KeylessProgram => Class::Keyless,
         }
     }
 
-    /// Empty for a rejected transfer. Programs pay so many equal amounts that the amount relates one
-    /// of their transfers to a row only if its reference is a text, or a number that may be rounded,
-    /// or if it has neither a reference nor a key.
+    /// Empty for a rejected transfer. Programs pay so many equal amounts that their keyed payments are found
+    /// by the amount only if the reference is a text.
     pub fn list_fingerprints(&self) -> Vec<Fingerprint> {
         if !self.outcome.is_payment() {
             return Vec::new();
         }
-        let reference = self.get_reference();
-        let by_key = (self.id_kind.and(self.key).into_iter())
-            .flat_map(|key| [Fingerprint::from_id(key), Fingerprint::from_exact_id(key)]);
-        let by_id = by_key.chain(self.get_recorded_id().map(|id| id.fingerprint));
-        let by_reference = list_reference_fingerprints(&self.transfer, &reference);
-        let is_found_by_amount = self.text_reference.is_some()
-            || match self.source {
-                Source::Program => false,
-                Source::KeylessProgram => reference == Reference::default(),
-                Source::Run(_) | Source::Command | Source::Release1 => true,
-            };
-        let classes = classify_reference(&reference)
-            .filter(|class| is_found_by_amount || class.leading_digits.is_some());
-        let is_roundable =
-            !is_found_by_amount && round_long_integer(&reference.to_string()).is_some();
-        let classes = classes.chain(is_roundable.then_some(ReferenceClass::ROUNDABLE));
-        let by_amount = classes.map(|class| Fingerprint::from_amount(&self.transfer, class));
-        let by_reference = by_reference.into_iter().map(|(fingerprint, _)| fingerprint);
-        by_id.chain(by_reference).chain(by_amount).collect()
+        let by_key = self.key.map(compute_key_fingerprint);
+        let by_id = match self.id_kind {
+            Some(IdKind::Exact(id)) => [Some(id.fingerprint), None],
+            Some(IdKind::Spelling(id)) => [Some(id.fingerprint), by_key],
+            Some(IdKind::StableKey | IdKind::UnstableKey) => {
+                [self.key.map(Fingerprint::from_digest), by_key]
+            }
+            Some(IdKind::Group) | None => [None; 2],
+        };
+        let by_reference = Fingerprint::from_reference(&self.transfer, &self.get_reference());
+        let by_amount = (self.source != Source::Program || self.text_reference.is_some())
+            .then(|| Fingerprint::from_amount(&self.transfer));
+        by_id.into_iter().chain([by_reference, by_amount]).flatten().collect()
     }
-
-    /// The fingerprints that omit letters which another of its fingerprints has.
-    fn list_partial_fingerprints(&self) -> Vec<Fingerprint> {
-        let by_id = (self.key.map(Fingerprint::from_id))
-            .filter(|&by_key| self.get_recorded_id().is_some_and(|id| id.fingerprint != by_key));
-        let reference = Some(self.get_reference()).filter(|it| !it.to_string().is_ascii());
-        let by_reference = (reference.iter())
-            .flat_map(|reference| list_reference_fingerprints(&self.transfer, reference))
-            .filter_map(|(fingerprint, omits_letters)| omits_letters.then_some(fingerprint));
-        by_id.into_iter().chain(by_reference).collect()
-    }
-}
-
-/// Identifies the transfer at `index` of a batch among the reported results.
-pub(crate) fn compute_transfer_id(request_id: RequestId, index: u32) -> KeyDigest {
-    KeyDigest::compute("reported transfer", &(request_id, index))
 }
 
 /// A height has at most 40 bits, and an index within a batch fewer than 20.

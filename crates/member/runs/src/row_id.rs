@@ -1,125 +1,97 @@
 //! The id that a user gives a row, and how the ledger records it.
 //!
-//! A call's key holds only the first id of its rows, and spells only the ASCII characters of that. If
-//! that omits anything, calls without operations follow, whose keys hold a [`RecordedId`] for each row.
-//! Format version 3 takes those for guard keys, and so still reads the run.
+//! A call's key is a digest of the first id of its rows. The annotation of a single row holds its
+//! [`RecordedId`]. A linked group is followed by calls without operations, whose keys hold one for each row.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use itertools::Itertools;
 use silverbrook_types::{KeyDigest, KeyedCall};
+use uuid::Uuid;
+use uuid::fmt::Hyphenated;
 
 use crate::fingerprint::{Fingerprint, get_prefix};
-use crate::spelling::{Charset, Spelling};
-use crate::spreadsheet::is_stable_text;
+use crate::spelling::{compute_ascii_spelling, compute_unicode_spelling};
 
-/// Flags in the two bits that the fingerprint of an id leaves zero.
+/// A spreadsheet shows a longer number in exponent notation.
+const MAX_STRICT_DIGITS: usize = 11;
+/// Flags in the two bits that a fingerprint leaves zero.
 const PRESENT_BIT: i64 = 1;
-const STABLE_BIT: i64 = 2;
-/// A keyed call records this many bytes of an id's key: 8 of its spelling, and the others of its exact text.
+const STRICT_BIT: i64 = 2;
+/// The first value of the calls that record a group's ids, in format 4 and in this one.
+const SPELLING_TAG: i64 = 0;
+const EXACT_TAG: i64 = 1;
+/// A gateway of format 4 recorded this many bytes of an id's key.
 pub(crate) const SHORT_KEY_BYTES: usize = 10;
 
 #[derive(Clone, Copy)]
 pub(crate) struct RowId {
     pub key: KeyDigest,
     pub recorded: RecordedId,
-    charset: Charset,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct RecordedId {
     pub fingerprint: Fingerprint,
-    /// Two rows with different stable ids are different payments.
-    pub is_stable: bool,
+    pub is_strict: bool,
 }
 
-/// The user's id of a saved row. The first two variants are the annotation of its call.
+/// What the ledger has of the user's id of a saved row.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) enum IdKind {
-    /// The call's key is a stable id.
-    Stable,
-    /// The call's key is an id that a spreadsheet may rewrite, or the first of a linked group.
-    Unstable,
-    Recorded(RecordedId),
+    /// In formats 3 and 4, the call's key is that of an id. Nothing tells these two apart any more.
+    StableKey,
+    UnstableKey,
+    /// In format 4, with the fingerprint of the id's spelling. Its flag does not count.
+    Spelling(RecordedId),
+    /// With the fingerprint of the id in lower case.
+    Exact(RecordedId),
+    /// The row has no id, but another row of its group has.
+    Group,
 }
 
 impl RowId {
     pub fn new(text: &str) -> Self {
-        let prefix = Spelling::from_ascii_characters(text).compute_digest(());
-        let (key, charset) =
-            (join_digests(prefix, compute_text_digest(text)), Charset::classify_text(text));
-        let fingerprint = match charset {
-            Charset::Damaged => compute_damaged_fingerprint(key),
-            _ if text.is_ascii() => Fingerprint::from_id(key),
-            _ => Fingerprint::from_id(Spelling::new(text).compute_digest(())),
-        };
-        // The fingerprint omits the leading zeros that a spreadsheet removes.
-        let kept_text = if is_integer(text) { text.trim_start_matches('0') } else { text };
-        let recorded = RecordedId { fingerprint, is_stable: is_stable_text(kept_text) };
-        Self { key, recorded, charset }
+        let key = join_digests(compute_ascii_spelling(text), KeyDigest::compute("row id", &text));
+        let fingerprint = Fingerprint::compute("exact row id", &text.to_ascii_lowercase());
+        Self { key, recorded: RecordedId { fingerprint, is_strict: is_strict_id(text) } }
     }
 
-    /// Whether `key` starts with the id's fingerprint.
-    pub fn is_spelled_by_key(&self) -> bool {
-        self.recorded.fingerprint == Fingerprint::from_id(self.key)
-    }
-
-    /// Whether `key` is that of the same text. `None` if it spells another id, as that of a linked group may.
-    pub fn compare_text(&self, key: KeyDigest) -> Option<bool> {
-        (get_prefix(key) == get_prefix(self.key))
-            .then(|| key.0.starts_with(&self.key.0[..SHORT_KEY_BYTES]))
-    }
-
-    /// That of the ASCII characters, unless the other searches have it. Format version 3 recorded no
-    /// other spelling of an id.
-    pub fn get_ascii_fingerprint(&self) -> Option<Fingerprint> {
-        (!self.is_spelled_by_key() && self.charset != Charset::Damaged)
-            .then(|| Fingerprint::from_id(self.key))
-    }
-
-    /// Each form of the id has one of these, unless it is damaged and has no ASCII characters.
-    pub fn list_guard_fingerprints(&self) -> [Fingerprint; 2] {
-        [self.recorded.fingerprint, Fingerprint::from_id(self.key)]
-    }
-
-    /// The fingerprints of the rows that may have this id: as it is spelled, as format version 3
-    /// recorded it, and in another encoding.
-    pub fn iterate_search_fingerprints(&self) -> impl Iterator<Item = Fingerprint> + use<> {
-        let others = (!self.is_spelled_by_key()).then(|| {
-            let by_encoding = match self.charset {
-                Charset::Damaged => Fingerprint::from_id(self.key),
-                _ => compute_damaged_fingerprint(self.key),
-            };
-            [Fingerprint::from_exact_id(self.key), by_encoding]
-        });
-        std::iter::once(self.recorded.fingerprint).chain(others.into_iter().flatten())
+    /// The fingerprints under which formats 3 and 4 may have recorded this id, whose text is `text`.
+    pub fn list_spellings(&self, text: &str) -> Vec<Fingerprint> {
+        let damaged = || Fingerprint::compute("damaged row id", &get_prefix(self.key));
+        match (text.is_ascii(), text.contains('?')) {
+            (true, false) => vec![Fingerprint::from_digest(self.key)],
+            (true, true) => vec![damaged()],
+            (false, _) => vec![Fingerprint::from_digest(compute_unicode_spelling(text)), damaged()],
+        }
     }
 }
 
-/// The bytes of an id's key that depend on its exact text, as far as every payment records them.
-pub(crate) fn get_text_checksum(key: KeyDigest) -> [u8; 2] {
-    [key.0[SHORT_KEY_BYTES - 2], key.0[SHORT_KEY_BYTES - 1]]
+/// Whether no spreadsheet or code page changes `text`: a short whole number, a UUID with hyphens, or a
+/// word with an underscore.
+fn is_strict_id(text: &str) -> bool {
+    let is_number = (1..=MAX_STRICT_DIGITS).contains(&text.len())
+        && !text.starts_with('0')
+        && text.bytes().all(|byte| byte.is_ascii_digit());
+    let is_word = text.contains('_')
+        && text.starts_with(|first: char| first.is_ascii_alphanumeric())
+        && text.bytes().all(|byte| byte.is_ascii_alphanumeric() || b".-_".contains(&byte));
+    is_number || is_word || text.len() == Hyphenated::LENGTH && Uuid::try_parse(text).is_ok()
 }
 
-pub(crate) fn compute_text_checksum(text: &str) -> [u8; 2] {
-    get_text_checksum(compute_text_digest(text))
+/// Equal only for the keys of one text.
+pub(crate) fn compute_key_fingerprint(key: KeyDigest) -> Fingerprint {
+    Fingerprint::compute("row id key", &&key.0[..SHORT_KEY_BYTES])
 }
 
-fn compute_text_digest(text: &str) -> KeyDigest {
-    KeyDigest::compute("row id", &text)
-}
-
-pub(crate) fn is_integer(text: &str) -> bool {
-    text.bytes().all(|byte| byte.is_ascii_digit())
-}
-
-/// The keys of the calls that record `ids`, after the call with `key`. Each holds two values of 8
-/// bytes, and the first value is 0.
+/// The keys of the calls that record `ids`, after the call with `key`. Each holds two values of 8 bytes.
 pub(crate) fn encode_ids(key: KeyDigest, ids: &[Option<RowId>]) -> Vec<KeyDigest> {
     let encode_id = |RowId { recorded, .. }| {
-        recorded.fingerprint.0 | PRESENT_BIT | if recorded.is_stable { STABLE_BIT } else { 0 }
+        recorded.fingerprint.0 | PRESENT_BIT | if recorded.is_strict { STRICT_BIT } else { 0 }
     };
-    let values = [0].into_iter().chain(ids.iter().map(|id| id.map_or(0, encode_id))).chain([0]);
-    let keys = values.tuples().enumerate().map(|(index, (first, second))| {
+    let values = ids.iter().map(|id| id.map_or(0, encode_id));
+    let pairs = [EXACT_TAG].into_iter().chain(values).chain([0]).tuples();
+    let keys = pairs.enumerate().map(|(index, (first, second))| {
         let bits = u128::from(first as u64) | u128::from(second as u64) << 64;
         KeyDigest((bits ^ compute_mask(key, index)).to_le_bytes())
     });
@@ -131,20 +103,22 @@ pub(crate) fn count_id_calls(row_count: usize) -> usize {
 }
 
 /// The id of each row of `call`, or nothing if the calls that follow it record none.
-pub(crate) fn decode_ids(call: &KeyedCall, following: &[KeyedCall]) -> Vec<Option<RecordedId>> {
+pub(crate) fn decode_ids(call: &KeyedCall, following: &[KeyedCall]) -> Vec<Option<IdKind>> {
     let id_calls = following.iter().take_while(|call| call.outcomes.is_empty());
     let mut values = id_calls.enumerate().flat_map(|(index, id_call)| {
         let bits = u128::from_le_bytes(id_call.key.0) ^ compute_mask(call.key, index);
         [bits as i64, (bits >> 64) as i64]
     });
-    if values.next() != Some(0) {
-        return Vec::new();
-    }
+    let create_kind = match values.next() {
+        Some(SPELLING_TAG) => IdKind::Spelling,
+        Some(EXACT_TAG) => IdKind::Exact,
+        _ => return Vec::new(),
+    };
     let decode_id = |value: i64| {
-        (value & PRESENT_BIT != 0).then_some(RecordedId {
-            fingerprint: Fingerprint(value & !(PRESENT_BIT | STABLE_BIT)),
-            is_stable: value & STABLE_BIT != 0,
-        })
+        (value & PRESENT_BIT != 0).then_some(create_kind(RecordedId {
+            fingerprint: Fingerprint(value & !(PRESENT_BIT | STRICT_BIT)),
+            is_strict: value & STRICT_BIT != 0,
+        }))
     };
     values.take(call.outcomes.len()).map(decode_id).collect()
 }
@@ -160,7 +134,19 @@ fn compute_mask(key: KeyDigest, index: usize) -> u128 {
     u128::from_le_bytes(KeyDigest::compute("row ids", &(key, index as u32)).0)
 }
 
-/// Only the ASCII characters of a damaged id are reliable.
-fn compute_damaged_fingerprint(key: KeyDigest) -> Fingerprint {
-    Fingerprint::from_id(KeyDigest::compute("damaged row id", &get_prefix(key)))
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_short_numbers_uuids_and_words_with_an_underscore_are_strict() {
+        let uuid = "0194F0A2-7c1e-7b3a-9d55-3f2a1c0b9e77";
+        for text in ["7", "12345678901", "rent_2027-02", "1_2.3", uuid] {
+            assert!(is_strict_id(text), "{text}");
+        }
+        let others = ["", "0", "007", "123456789012", "fee-2027-02", "_1", "-a_1", "ä_1", "a_ 1"];
+        for text in others.into_iter().chain([&*uuid.replace('-', "")]) {
+            assert!(!is_strict_id(text), "{text}");
+        }
+    }
 }

@@ -1,38 +1,34 @@
 //! Pays the unpaid rows of a file.
 //!
-//! Each request carries one of the member's guard keys, and the first request after a plan carries
-//! all of them. So the ledger orders that request only if the plan has seen every row of every run,
-//! and then orders no request of an older plan. A command that is preempted plans again.
-//! A request also carries the keys of its rows' references and ids, which exclude a concurrent `transfer`
-//! or file of a gateway.
+//! Each request carries one of the member's run guards, and the first request after a check carries all of
+//! them. So the ledger orders that request only if the check has seen every checked payment, and then orders no
+//! request of an older check. A command that is preempted reads the new payments, and plans again only if one
+//! may match its file. A large file would otherwise plan for longer than a small one takes, and lose each turn.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 use std::time::Duration;
 
 use itertools::Itertools;
-use silverbrook_client::DEFAULT_EXPIRY;
+use silverbrook_client::{DEFAULT_EXPIRY, EpochId};
 use silverbrook_types::limits::{MAX_BATCH_OPERATIONS, MAX_REQUEST_CALLS, MAX_REQUEST_OPERATIONS};
-use silverbrook_types::{Call, Height, KeyDigest, KeyedRequest, Outcome, RequestId};
+use silverbrook_types::{Call, Height, KeyDigest, Lane, Outcome, RequestId};
 use tokio::time::Instant;
 
 use crate::error::Result;
-use crate::guard::{list_group_keys, list_oversized_group_keys, list_run_guards};
-use crate::key_monitor::KeyMonitor;
+use crate::guard::list_run_guards;
 use crate::name::RunId;
 use crate::payment::{Payment, create_empty_call};
-use crate::plan::plan_run;
-use crate::plan_cache::{PlanCache, PlanContext};
+use crate::plan::{Plan, plan_run};
 use crate::prediction::{PayeeCache, predict_outcomes};
-use crate::record::{Header, SavedTransfer};
+use crate::programs::ProgramPayments;
+use crate::record::{Checkpoint, Header, SavedTransfer};
 use crate::sender::{RequestEnd, Sender};
-use crate::{Index, Intent, Ledger, LedgerTime, PaymentFile, RunError, RunName, SavedCall};
+use crate::{Index, Intent, Ledger, LedgerTime, PaymentFile, RunError, RunName, SavedCall, Turn};
 
 /// Two full batches.
 const MAX_ROWS_IN_FLIGHT: usize = 2 * MAX_BATCH_OPERATIONS;
 /// Up to this many, waiting for each request in turn takes only seconds.
 const MAX_SEQUENTIAL_REQUESTS: usize = 8;
-/// Leaves room in a request for a header with all guard keys.
-const MAX_PAYMENT_CALLS: usize = MAX_REQUEST_CALLS - 128;
 
 #[derive(Clone, Debug)]
 pub struct RunOptions {
@@ -85,6 +81,8 @@ pub enum RowState {
     },
     Expired,
     Unknown,
+    /// Not sent, because it matches an earlier payment.
+    Held,
 }
 
 /// What sent a saved row.
@@ -108,14 +106,12 @@ pub(crate) struct RowRecord {
     run: Option<RunId>,
 }
 
-/// A payment to send.
-struct DuePayment {
-    payment_index: usize,
-    /// Those that no earlier payment has, since requests that share a key exclude each other.
-    reference_keys: Vec<KeyDigest>,
-    /// Whether those do not fit in a request, which then has the overflow keys instead.
-    is_oversized: bool,
-    call_count: usize,
+/// What a plan depends on besides payments.
+#[derive(PartialEq)]
+struct PlanContext {
+    epoch: EpochId,
+    gap: Option<LedgerTime>,
+    run: RunId,
 }
 
 struct RunPayment<'a, L> {
@@ -126,14 +122,17 @@ struct RunPayment<'a, L> {
     result: RunResult,
     /// Of this command's saved requests.
     latencies: HashMap<RequestId, Duration>,
-    cache: PlanCache,
+    /// With the results that this command has received since.
+    plan: Plan,
+    /// `None` while there is no current plan.
+    context: Option<PlanContext>,
+    /// The index and `programs` have the ledger through this time.
+    checked: LedgerTime,
+    programs: ProgramPayments<'a>,
     payees: PayeeCache,
-    /// The reference keys of each payment.
-    payment_keys: Vec<Vec<KeyDigest>>,
-    /// Of the due payments of the last plan.
-    reference_keys: HashSet<KeyDigest>,
+    turn: Turn,
     /// The ledger's time at the first plan.
-    start_ms: Option<u64>,
+    start: Option<LedgerTime>,
     /// For the next saved request.
     deadline: Instant,
 }
@@ -158,18 +157,20 @@ pub async fn pay_run(
         options,
         result,
         latencies,
-        cache: PlanCache::default(),
+        plan: Plan::default(),
+        context: None,
+        checked: LedgerTime::default(),
+        programs: ProgramPayments::new(file, &|_| true),
         payees: PayeeCache::default(),
-        payment_keys: file.payments.iter().map(|it| list_group_keys(file.get_rows(it))).collect(),
-        reference_keys: HashSet::new(),
-        start_ms: None,
+        turn: Turn::default(),
+        start: None,
         deadline,
     };
     let end = loop {
         match payment.plan_and_send(&report_progress).await.transpose() {
             Some(end) => break end,
             None if Instant::now() > payment.deadline => break Err(RunError::Contended),
-            None => tracing::info!("another command has paid rows; checking the file again"),
+            None => tracing::info!("another payment was made; checking the file again"),
         }
     };
     match end {
@@ -178,50 +179,30 @@ pub async fn pay_run(
     }
 }
 
-/// Reads a finished run into the index, where it outlasts pruning.
-pub async fn index_run(ledger: &impl Ledger, index: &Index, result: &RunResult) -> Result<()> {
-    if matches!(result.end, RunEnd::Finished) {
-        index.synchronize_payments(ledger).await?;
-    }
-    Ok(())
-}
-
 /// Must be a command's last step, since an unnamed repeat on this host is a new run from then on.
 pub fn finish_run(index: &Index, result: &RunResult) -> Result<()> {
-    if result.rows.iter().all(|row| row.get_payer().is_some()) {
+    if result.rows.iter().all(|row| row.get_payer().is_some() || *row == RowState::Held) {
         index.mark_reported(&result.name.id.0)?;
     }
     Ok(())
 }
 
 impl<L: Ledger> RunPayment<'_, L> {
-    /// Returns `None` if another command preempted this one.
+    /// Returns `None` if the file must be planned again.
     async fn plan_and_send(&mut self, report_progress: impl Fn(usize)) -> Result<Option<RunEnd>> {
         let Self { ledger, index, file, options, .. } = *self;
-        let checked = index.synchronize_payments(ledger).await?;
-        if self.start_ms.is_none() {
-            self.result.start_height = checked.height;
+        if !self.check_new_payments().await? {
+            let start = *self.start.get_or_insert(self.checked);
+            self.result.start_height = start.height;
+            index.read_snapshot(|| {
+                self.result.name = index.resolve_name(&self.result.name)?;
+                self.context = Some(self.read_context()?);
+                let (name, intent) = (&self.result.name, &options.intent);
+                self.plan = plan_run(index, &self.programs, file, name, intent, start)?;
+                Ok(())
+            })?;
         }
-        let start_ms = *self.start_ms.get_or_insert(checked.timestamp_ms);
-        let call_count = (file.payments.iter().zip(&self.payment_keys))
-            .map(|(payment, keys)| payment.count_calls() + keys.len())
-            .fold(0, Ord::max)
-            .min(MAX_PAYMENT_CALLS);
-        let (checkpoint, name) = index.read_snapshot(|| {
-            let name = index.resolve_name(&self.result.name)?;
-            let context =
-                PlanContext { epoch: ledger.get_epoch(), gap: index.find_gap()?, run: name.id };
-            let is_own = |id: &RequestId| self.latencies.contains_key(id);
-            if self.cache.advance_to_height(index, file, checked.height, context, is_own)? {
-                self.cache.plan = plan_run(index, file, &name, &options.intent, start_ms)?;
-            }
-            Ok((index.create_checkpoint(checked.height, ledger.get_time_ms(), call_count)?, name))
-        })?;
-        self.result.name = name.clone();
-        if !options.is_dry_run {
-            index.mark_all_reported(&std::mem::take(&mut self.cache.plan.skip_markers))?;
-        }
-        let plan = &self.cache.plan;
+        let plan = &self.plan;
         // Once a request is saved, a rejection stands, so that the outcomes are those of file order.
         let is_final = |payment: &Payment| {
             plan.records[payment.rows.start].is_some_and(|record| {
@@ -231,79 +212,104 @@ impl<L: Ledger> RunPayment<'_, L> {
                         && matches!(self.result.rows[payment.rows.start], RowState::Saved { .. })
             })
         };
-        let unpaid = file.payments.iter().filter(|payment| !is_final(payment)).collect_vec();
+        let unpaid = file.payments.iter().filter(|it| !is_final(it) && !plan.is_held(it));
+        let unpaid = unpaid.collect_vec();
         let prediction = predict_outcomes(ledger, file, &unpaid, &mut self.payees).await?;
 
         let (mut due, mut rows) = (Vec::new(), Vec::with_capacity(file.rows.len()));
-        self.reference_keys.clear();
         for (payment_index, payment) in file.payments.iter().enumerate() {
             let records = plan.records[payment.rows.clone()].iter().flatten();
             let predicted = prediction.outcomes[payment.rows.clone()].iter().copied();
-            // A row that would only be rejected again keeps its first rejection.
-            if is_final(payment)
+            if plan.is_held(payment) {
+                rows.extend(payment.rows.clone().map(|_| RowState::Held));
+            } else if is_final(payment)
+                // A row that would only be rejected again keeps its first rejection.
                 || records.clone().map(|record| record.outcome).eq(predicted.clone())
             {
                 rows.extend(records.map(|record| self.convert_record(record)));
             } else {
                 rows.extend(predicted.map(RowState::Unsent));
-                let keys = self.payment_keys[payment_index].iter().copied();
-                let reference_keys =
-                    keys.filter(|&key| self.reference_keys.insert(key)).collect_vec();
-                let mut call_count = payment.count_calls() + reference_keys.len();
-                let is_oversized = call_count > MAX_PAYMENT_CALLS;
-                if is_oversized {
-                    self.reference_keys.extend(list_overflow_keys(file, payment, &reference_keys));
-                    // No other payment of this size then shares its request, and so its keys.
-                    call_count = MAX_PAYMENT_CALLS;
-                }
-                due.push(DuePayment { payment_index, reference_keys, is_oversized, call_count });
+                due.push(payment_index);
             }
         }
         (self.result.rows, self.result.keys, self.result.height) =
-            (rows, plan.keys.clone(), checked.height);
-        let due_rows = due.iter().flat_map(|due| file.payments[due.payment_index].rows.clone());
+            (rows, plan.keys.clone(), self.checked.height);
         let unpaid_rows = unpaid.iter().flat_map(|payment| payment.rows.clone());
         let is_partial =
             !unpaid_rows.map(|index| prediction.outcomes[index].is_payment()).all_equal();
         let is_finished = options.is_dry_run || due.is_empty();
         if is_finished || is_partial && !options.allows_partial && self.latencies.is_empty() {
             // The balances are newer than the plan, so rows that it counts as unpaid may be debited.
-            if !prediction.outcomes.iter().all(|outcome| outcome.is_payment()) {
-                index.synchronize_runs(ledger).await?;
-                if !index.list_rows(name.id, checked.height)?.is_empty() {
-                    return Ok(None);
-                }
+            let has_rejection = !prediction.outcomes.iter().all(|outcome| outcome.is_payment());
+            if has_rejection && !self.check_new_payments().await? {
+                return Ok(None);
             }
             return Ok(Some(if is_finished { RunEnd::Finished } else { RunEnd::Partial }));
         }
         let concurrency = options.concurrency.unwrap_or(match prediction.is_order_independent {
-            true => select_concurrency(&due, due_rows.count()),
+            true => select_concurrency(due.iter().map(|&index| &file.payments[index])),
             false => 1,
         });
-        let concurrency = if due.iter().any(|due| due.is_oversized) { 1 } else { concurrency };
-        tracing::info!("paying the run {name}");
-        let header = Header::Opening { name, is_repeat: options.intent.is_repeat, checkpoint };
-        self.send_payments(&due, header, checked, concurrency, report_progress).await
+        tracing::info!("paying the run {}", self.result.name);
+        while self.check_new_payments().await? {
+            if let Some(end) = self.send_payments(&due, concurrency, &report_progress).await? {
+                return Ok(Some(end));
+            }
+            let rows = &self.result.rows;
+            due.retain(|&index| {
+                matches!(rows[file.payments[index].rows.start], RowState::Unsent(_))
+            });
+            // Until a request is saved, the winner may have changed whether all rows apply.
+            if self.latencies.is_empty() || Instant::now() > self.deadline {
+                break;
+            }
+        }
+        Ok(None)
     }
 
+    /// Waits for the run's turn, and reads the ledger. Returns whether the plan is still current.
+    async fn check_new_payments(&mut self) -> Result<bool> {
+        let Self { ledger, index, options, checked: LedgerTime { height: after, .. }, .. } = *self;
+        self.checked = self.turn.wait_for_lock(ledger, index).await?;
+        if self.context.as_ref().is_some_and(|context| context.epoch != ledger.get_epoch()) {
+            self.programs = ProgramPayments::new(self.file, &|_| true);
+        }
+        let has_program_payment = !options.intent.is_repeat
+            && self.programs.read_new_payments(ledger, index, self.checked.height).await?;
+        let is_relevant = |saved: &SavedTransfer| {
+            !self.latencies.contains_key(&saved.request_id)
+                && (saved.get_run() == Some(self.result.name.id) || self.programs.may_match(saved))
+        };
+        if has_program_payment
+            || self.context != Some(self.read_context()?)
+            || index.has_transfer_above(after, is_relevant)?
+        {
+            self.context = None;
+        }
+        Ok(self.context.is_some())
+    }
+
+    fn read_context(&self) -> Result<PlanContext> {
+        let (gap, run) = (self.index.find_gap()?, self.index.resolve_name(&self.result.name)?.id);
+        Ok(PlanContext { epoch: self.ledger.get_epoch(), gap, run })
+    }
+
+    /// `due` holds indices of payments. Returns `None` if some are unsent because of another payment.
     async fn send_payments(
         &mut self,
-        mut due: &[DuePayment],
-        opening: Header,
-        checked: LedgerTime,
+        mut due: &[usize],
         concurrency: usize,
         report_progress: impl Fn(usize),
     ) -> Result<Option<RunEnd>> {
-        let guard_keys = list_run_guards();
-        let (timeout, mut sender) = (self.options.timeout, Sender::new(self.ledger, checked, true));
-        let (mut opening, mut free_guards) = (Some(opening), vec![&guard_keys[..]]);
-        let mut end = Some(RunEnd::Finished);
-        let unsent_keys = if self.options.intent.is_repeat {
-            HashSet::new()
-        } else {
-            self.reference_keys.clone()
-        };
-        let mut monitor = KeyMonitor { unsent_keys, height: checked.height };
+        let (guard_keys, timeout) = (list_run_guards(), self.options.timeout);
+        let mut sender = Sender::new(self.ledger, Lane::Rows, self.checked);
+        let mut opening = Some(Header::Opening {
+            name: self.result.name.clone(),
+            is_repeat: self.options.intent.is_repeat,
+            checkpoint: Checkpoint { height: self.checked.height, ..Checkpoint::default() },
+        });
+        let (mut free_guards, mut end) = (vec![&guard_keys[..]], Some(RunEnd::Finished));
+        let mut has_lost = false;
         loop {
             // After a request without a receipt, later ones are not signed: they may depend on it.
             while matches!(end, Some(RunEnd::Finished))
@@ -311,14 +317,13 @@ impl<L: Ledger> RunPayment<'_, L> {
                 && let Some(guards) = free_guards.pop()
             {
                 let header = opening.take().unwrap_or(Header::Continuation(self.result.name.id));
-                let header_calls = header.encode_calls(guards);
+                let mut header_calls = header.encode_calls(guards);
                 let payments;
                 (payments, due) =
-                    due.split_at(self.count_fitting_payments(due, header_calls.len()));
-                for key in payments.iter().flat_map(|due| &due.reference_keys) {
-                    monitor.unsent_keys.remove(key);
-                }
-                let calls = payments.iter().flat_map(|due| self.create_calls(due));
+                    due.split_at(self.count_fitting_payments(due, header_calls.len() + 1));
+                let reservation = self.turn.get_reservation().filter(|_| due.is_empty());
+                header_calls.extend(reservation.map(create_empty_call));
+                let calls = payments.iter().flat_map(|&index| self.create_calls(index));
                 let (calls, expiry) = (calls.chain(header_calls), DEFAULT_EXPIRY.min(timeout / 2));
                 sender.start_request(
                     (payments, guards),
@@ -327,9 +332,11 @@ impl<L: Ledger> RunPayment<'_, L> {
                     Instant::now() + timeout,
                 )?;
             }
-            let request_ends =
-                sender.wait_for_ends(|request| self.is_conflict(request, &guard_keys)).await;
+            let request_ends = sender.wait_for_ends().await;
             if request_ends.is_empty() {
+                if has_lost {
+                    self.turn.record_loss();
+                }
                 return Ok(end);
             }
             let mut is_outdated = sender.has_conflict && !due.is_empty();
@@ -340,7 +347,7 @@ impl<L: Ledger> RunPayment<'_, L> {
                         report_progress(calls.iter().map(|call| call.outcomes.len()).sum());
                         self.record_calls(payments, calls, latency);
                     }
-                    RequestEnd::Preempted(_) => is_outdated = true,
+                    RequestEnd::Preempted(_) => (is_outdated, has_lost) = (true, true),
                     RequestEnd::Expired => {
                         self.set_states(payments, RowState::Expired);
                         end = Some(RunEnd::Expired);
@@ -351,64 +358,67 @@ impl<L: Ledger> RunPayment<'_, L> {
                     }
                 }
             }
-            // After a failed read, the next plan reports the cause.
+            // After a failed read, the next check reports the cause.
             if matches!(end, Some(RunEnd::Finished))
-                && (is_outdated || monitor.find_conflict(self.ledger).await.unwrap_or(true))
+                && (is_outdated
+                    || !due.is_empty() && self.find_program_payment().await.unwrap_or(true))
             {
                 end = None;
             }
         }
     }
 
-    /// Whether another command's `request` could change the plan.
-    fn is_conflict(&self, request: &KeyedRequest, guard_keys: &[KeyDigest]) -> bool {
-        Header::decode(request).is_some_and(|header| header.get_run().is_some())
-            || request.calls.iter().any(|call| {
-                self.reference_keys.contains(&call.key) || guard_keys.contains(&call.key)
-            })
+    /// Whether a program with a key has paid something that may match the file. It takes no lock, so the ledger
+    /// does not exclude the rows that are yet to be sent.
+    async fn find_program_payment(&mut self) -> Result<bool> {
+        if self.options.intent.is_repeat {
+            return Ok(false);
+        }
+        let keys = self.ledger.read_keys(self.programs.height, Duration::ZERO).await?;
+        if keys.links.is_empty() {
+            return Ok(false);
+        }
+        let end = self.index.synchronize_payments(self.ledger).await?.height;
+        let is_found = self.programs.read_new_payments(self.ledger, self.index, end).await?;
+        self.context.take_if(|_| is_found);
+        Ok(is_found)
     }
 
-    fn create_calls(&self, due: &DuePayment) -> impl Iterator<Item = Call> {
-        let (payment, key) =
-            (&self.file.payments[due.payment_index], self.result.keys[due.payment_index]);
-        let keys = match due.is_oversized {
-            true => list_overflow_keys(self.file, payment, &due.reference_keys),
-            false => due.reference_keys.clone(),
-        };
-        let guards = keys.into_iter().map(create_empty_call);
-        payment.create_calls(self.file.get_rows(payment), key).chain(guards)
+    fn create_calls(&self, payment_index: usize) -> impl Iterator<Item = Call> + use<L> {
+        let payment = &self.file.payments[payment_index];
+        payment.create_calls(self.file.get_rows(payment), self.result.keys[payment_index])
     }
 
-    /// How many of `due` fit in one request beside the `call_count` calls of its header.
-    fn count_fitting_payments(&self, due: &[DuePayment], mut call_count: usize) -> usize {
+    /// How many of `due` fit in one request beside `call_count` other calls.
+    fn count_fitting_payments(&self, due: &[usize], mut call_count: usize) -> usize {
         let mut row_count = 0;
-        let fitting = due.iter().take_while(|due| {
-            row_count += self.file.payments[due.payment_index].rows.len();
-            call_count += due.call_count;
+        let fitting = due.iter().map(|&index| &self.file.payments[index]).take_while(|payment| {
+            row_count += payment.rows.len();
+            call_count += payment.count_calls();
             row_count <= MAX_REQUEST_OPERATIONS && call_count <= MAX_REQUEST_CALLS
         });
         fitting.count()
     }
 
-    fn record_calls(&mut self, payments: &[DuePayment], calls: Vec<SavedCall>, latency: Duration) {
+    fn record_calls(&mut self, payments: &[usize], calls: Vec<SavedCall>, latency: Duration) {
         self.deadline = Instant::now() + self.options.timeout;
         self.latencies.insert(calls[0].request_id, latency);
         self.result.height = calls[0].time.height;
         let calls = calls.into_iter().filter(|call| !call.outcomes.is_empty());
-        for (&DuePayment { payment_index, .. }, call) in payments.iter().zip(calls) {
+        for (&payment_index, call) in payments.iter().zip(calls) {
             let (rows, run) =
                 (self.file.payments[payment_index].rows.clone(), Some(self.result.name.id));
             let SavedCall { time, first_index, request_id, outcomes } = call;
             for ((row_index, outcome), index) in rows.zip(outcomes).zip(first_index..) {
                 let record = RowRecord { outcome, time, index, request_id, run };
                 self.result.rows[row_index] = self.convert_record(&record);
-                self.cache.plan.records[row_index] = Some(record);
+                self.plan.records[row_index] = Some(record);
             }
         }
     }
 
-    fn set_states(&mut self, payments: &[DuePayment], state: RowState) {
-        for &DuePayment { payment_index, .. } in payments {
+    fn set_states(&mut self, payments: &[usize], state: RowState) {
+        for &payment_index in payments {
             self.result.rows[self.file.payments[payment_index].rows.clone()].fill(state);
         }
     }
@@ -423,21 +433,10 @@ impl<L: Ledger> RunPayment<'_, L> {
     }
 }
 
-fn list_overflow_keys(
-    file: &PaymentFile,
-    payment: &Payment,
-    own_keys: &[KeyDigest],
-) -> Vec<KeyDigest> {
-    list_oversized_group_keys(
-        file.get_rows(payment),
-        own_keys,
-        MAX_PAYMENT_CALLS.saturating_sub(payment.count_calls()),
-    )
-}
-
-/// For `row_count` rows whose order cannot matter.
-fn select_concurrency(due: &[DuePayment], row_count: usize) -> usize {
-    let call_count: usize = due.iter().map(|due| due.call_count).sum();
+/// For payments whose order cannot matter.
+fn select_concurrency<'a>(due: impl Iterator<Item = &'a Payment> + Clone) -> usize {
+    let row_count: usize = due.clone().map(|payment| payment.rows.len()).sum();
+    let call_count: usize = due.map(Payment::count_calls).sum();
     match row_count.div_ceil(MAX_REQUEST_OPERATIONS).max(call_count.div_ceil(MAX_REQUEST_CALLS)) {
         ..=MAX_SEQUENTIAL_REQUESTS => 1,
         request_count => MAX_ROWS_IN_FLIGHT * request_count / row_count,
@@ -449,7 +448,7 @@ impl RowState {
     pub fn get_outcome(self) -> Option<Outcome> {
         match self {
             Self::Unsent(outcome) | Self::Saved { outcome, .. } => Some(outcome),
-            Self::Expired | Self::Unknown => None,
+            Self::Expired | Self::Unknown | Self::Held => None,
         }
     }
 

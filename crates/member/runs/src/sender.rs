@@ -2,20 +2,20 @@
 //!
 //! Requests that share a key exclude each other unless the later one's `checked_height` covers the
 //! earlier one. The sender raises a request's height only over links that share no key with it, so
-//! it executes only while its plan is current, and signing it again is safe. The row guards in the lane
-//! `keys` count as such links.
+//! it executes only while its check is current, and signing it again is safe.
 
-use std::collections::HashSet;
+use std::collections::HashMap;
 use std::time::Duration;
 
 use futures_util::FutureExt;
 use futures_util::future::{LocalBoxFuture, MaybeDone, join_all, maybe_done};
 use silverbrook_client::ClientError;
 use silverbrook_types::limits::KEY_WINDOW_MS;
-use silverbrook_types::{Call, KeyedRequest, ROW_GUARD_ANNOTATION, RequestId, SignedRequest};
+use silverbrook_types::{Call, KeyedRequest, Lane, ROW_GUARD_ANNOTATION, RequestId, SignedRequest};
 use tokio::time::{Instant, sleep, timeout_at};
 
-use crate::{Ledger, LedgerTime, Page, SavedCall};
+use crate::ledger::{CheckedPage, read_checked_requests};
+use crate::{Ledger, LedgerTime, SavedCall};
 
 /// How long a validator holds a poll of the lane.
 const POLL_WAIT: Duration = Duration::from_secs(1);
@@ -28,10 +28,9 @@ pub(crate) struct Sender<'a, L, T> {
     ledger: &'a L,
     /// No request through this height excludes a pending one.
     checked: LedgerTime,
-    /// Another command's request has outdated the plan, so no further request may start.
+    /// Another writer has saved a checked payment or a reservation, so no further request of a run may start.
     pub has_conflict: bool,
-    /// Whether a row guard may have one of the requests' keys.
-    reads_row_guards: bool,
+    lane: Lane,
     /// The last id of a preempted request that the next one replaces.
     pub previous_id: Option<RequestId>,
     pending: Vec<PendingRequest<'a, T>>,
@@ -52,9 +51,6 @@ struct PendingRequest<'a, T> {
     calls: Vec<Call>,
     /// Of each signature so far. At most one of them executes.
     ids: Vec<RequestId>,
-    last_signature: Option<SignedRequest>,
-    /// A row guard has one of its keys. It is not signed again, and ends once a validator refuses it.
-    has_guard_conflict: bool,
     /// The timestamp of the last signature's `checked_height`.
     checked_ms: u64,
     expiry_ms: u64,
@@ -65,15 +61,8 @@ struct PendingRequest<'a, T> {
 
 impl<'a, L: Ledger, T> Sender<'a, L, T> {
     /// The plan has seen the lane through `checked`.
-    pub fn new(ledger: &'a L, checked: LedgerTime, reads_row_guards: bool) -> Self {
-        Self {
-            ledger,
-            checked,
-            has_conflict: false,
-            reads_row_guards,
-            previous_id: None,
-            pending: Vec::new(),
-        }
+    pub fn new(ledger: &'a L, lane: Lane, checked: LedgerTime) -> Self {
+        Self { ledger, checked, has_conflict: false, lane, previous_id: None, pending: Vec::new() }
     }
 
     /// The request is sent while [`Self::wait_for_ends`] runs.
@@ -88,60 +77,41 @@ impl<'a, L: Ledger, T> Sender<'a, L, T> {
             tag,
             calls,
             ids: Vec::from_iter(self.previous_id.take()),
-            last_signature: None,
-            has_guard_conflict: false,
             checked_ms: 0,
             expiry_ms,
             start: Instant::now(),
             deadline,
             sending: MaybeDone::Gone,
         };
-        let signed = request.sign_and_send(self.ledger, self.checked)?;
+        let signed = request.sign_and_send(self.ledger, self.lane, self.checked)?;
         self.pending.push(request);
         Ok(signed)
     }
 
-    /// Returns the requests that have ended, and nothing only if none is pending. `is_conflict`
-    /// recognizes another command's request that outdates the plan.
-    pub async fn wait_for_ends(
-        &mut self,
-        is_conflict: impl Fn(&KeyedRequest) -> bool,
-    ) -> Vec<(T, RequestEnd)> {
+    /// Returns the requests that have ended, and nothing only if none is pending.
+    pub async fn wait_for_ends(&mut self) -> Vec<(T, RequestEnd)> {
         let mut ends = Vec::new();
         while ends.is_empty()
             && let Some(deadline) = self.pending.iter().map(|request| request.deadline).min()
         {
             let page = self.read_page(deadline).await;
-            if let Err(cause) = page.and_then(|page| self.apply_page(page, &is_conflict, &mut ends))
-            {
+            if let Err(cause) = page.and_then(|page| self.apply_page(page, &mut ends)) {
                 let requests = self.pending.drain(..);
                 ends.extend(
                     requests.map(|request| (request.tag, RequestEnd::Unknown(cause.clone()))),
                 );
             }
-            self.end_refused_requests(&mut ends).await;
         }
         ends
     }
 
-    async fn end_refused_requests(&mut self, ends: &mut Vec<(T, RequestEnd)>) {
-        let checks = self.pending.iter().map(async |request| match &request.last_signature {
-            Some(signed) if request.has_guard_conflict => {
-                self.ledger.confirm_exclusion(signed).await
-            }
-            _ => false,
-        });
-        let mut results = join_all(checks).await.into_iter();
-        let refused = self.pending.extract_if(.., |_| results.next() == Some(true));
-        ends.extend(refused.map(PendingRequest::into_preempted));
-    }
-
     /// Sends the pending requests meanwhile.
-    async fn read_page(&mut self, deadline: Instant) -> Result<Page<KeyedRequest>, String> {
+    async fn read_page(&mut self, deadline: Instant) -> Result<CheckedPage, String> {
         let mut last_error = None;
+        let Self { ledger, lane, checked, .. } = *self;
         let read = async {
             loop {
-                match read_lanes(self.ledger, self.checked, self.reads_row_guards).await {
+                match read_next_page(ledger, lane, checked).await {
                     Ok(page) => return page,
                     Err(error) => last_error = Some(error),
                 }
@@ -168,17 +138,16 @@ impl<'a, L: Ledger, T> Sender<'a, L, T> {
 
     fn apply_page(
         &mut self,
-        page: Page<KeyedRequest>,
-        is_conflict: impl Fn(&KeyedRequest) -> bool,
+        CheckedPage { rows: page, keys_gap, .. }: CheckedPage,
         ends: &mut Vec<(T, RequestEnd)>,
     ) -> Result<(), String> {
-        if page.gap.is_some() {
+        if page.gap.or(keys_gap).is_some() {
             return Err(
                 "the validators have pruned the heights that may hold the result".to_owned()
             );
         }
         for link in page.links {
-            let time = LedgerTime { height: link.height, timestamp_ms: link.timestamp_ms };
+            let time = LedgerTime::from(&link);
             for saved in link.entries {
                 match self.pending.iter().position(|request| request.ids.contains(&saved.id)) {
                     Some(index) => {
@@ -192,20 +161,11 @@ impl<'a, L: Ledger, T> Sender<'a, L, T> {
                             RequestEnd::Saved(calls.collect(), request.start.elapsed()),
                         ));
                     }
-                    None if is_conflict(&saved) => {
+                    None => {
                         self.has_conflict = true;
-                        let keys: HashSet<_> =
-                            saved.calls.iter().map(|call| Some(call.key)).collect();
-                        let is_guard =
-                            saved.calls.iter().all(|call| call.annotation == ROW_GUARD_ANNOTATION);
-                        let excluded = self.pending.extract_if(.., |request| {
-                            let has_key = request.calls.iter().any(|call| keys.contains(&call.key));
-                            request.has_guard_conflict |= has_key && is_guard;
-                            has_key && !is_guard
-                        });
+                        let excluded = self.pending.extract_if(.., |it| it.is_excluded_by(&saved));
                         ends.extend(excluded.map(PendingRequest::into_preempted));
                     }
-                    None => {}
                 }
             }
         }
@@ -214,10 +174,10 @@ impl<'a, L: Ledger, T> Sender<'a, L, T> {
             self.pending.extract_if(.., |request| request.expiry_ms < page.end.timestamp_ms);
         ends.extend(expired.map(|request| (request.tag, RequestEnd::Expired)));
         for request in &mut self.pending {
-            if !request.has_guard_conflict
-                && request.checked_ms + KEY_WINDOW_MS < page.end.timestamp_ms
-            {
-                request.sign_and_send(self.ledger, page.end).map_err(|error| error.to_string())?;
+            if request.checked_ms + KEY_WINDOW_MS < page.end.timestamp_ms {
+                request
+                    .sign_and_send(self.ledger, self.lane, page.end)
+                    .map_err(|error| error.to_string())?;
             }
         }
         Ok(())
@@ -225,6 +185,15 @@ impl<'a, L: Ledger, T> Sender<'a, L, T> {
 }
 
 impl<'a, T> PendingRequest<'a, T> {
+    /// A shared key is a conflict, unless it is a row guard of both.
+    fn is_excluded_by(&self, saved: &KeyedRequest) -> bool {
+        let is_guard = |annotation: &[u8]| annotation == ROW_GUARD_ANNOTATION;
+        let keys: HashMap<_, _> =
+            saved.calls.iter().map(|call| (Some(call.key), is_guard(&call.annotation))).collect();
+        let mut calls = self.calls.iter();
+        calls.any(|call| keys.get(&call.key).is_some_and(|&it| !(it && is_guard(&call.annotation))))
+    }
+
     fn into_preempted(self) -> (T, RequestEnd) {
         (self.tag, RequestEnd::Preempted(self.ids.last().copied()))
     }
@@ -232,40 +201,33 @@ impl<'a, T> PendingRequest<'a, T> {
     fn sign_and_send(
         &mut self,
         ledger: &'a impl Ledger,
+        lane: Lane,
         checked: LedgerTime,
     ) -> Result<SignedRequest, ClientError> {
         let signed = ledger.sign_calls(
             self.ids.last().copied(),
             self.calls.clone(),
+            lane,
             checked.height,
             self.expiry_ms,
         )?;
         self.ids.push(signed.request.key.id);
-        (self.last_signature, self.checked_ms) = (Some(signed.clone()), checked.timestamp_ms);
+        self.checked_ms = checked.timestamp_ms;
         let timeout = (self.deadline - Instant::now()).saturating_sub(SEND_MARGIN);
         self.sending = maybe_done(ledger.send_request(signed.clone(), timeout).boxed_local());
         Ok(signed)
     }
 }
 
-/// The next page of the lane `rows`. With `reads_row_guards`, the row guards of its heights follow its links.
-async fn read_lanes(
+/// Waits up to [`POLL_WAIT`] for a link of `lane`.
+async fn read_next_page(
     ledger: &impl Ledger,
+    lane: Lane,
     checked: LedgerTime,
-    reads_row_guards: bool,
-) -> Result<Page<KeyedRequest>, ClientError> {
-    let (mut page, mut after) =
-        (ledger.read_lane(checked.height, POLL_WAIT).await?, checked.height);
-    while reads_row_guards && after < page.end.height {
-        let Page { mut links, end, gap, .. } = ledger.read_keys(after).await?;
-        links.retain(|link| link.height <= page.end.height);
-        for request in links.iter_mut().flat_map(|link| &mut link.entries) {
-            request
-                .calls
-                .retain(|call| call.outcomes.is_empty() && call.annotation == ROW_GUARD_ANNOTATION);
-        }
-        page.links.append(&mut links);
-        (page.gap, after) = (page.gap.or(gap), end.height);
+) -> Result<CheckedPage, ClientError> {
+    if lane == Lane::Keys {
+        ledger.read_keys(checked.height, POLL_WAIT).await?;
     }
-    Ok(page)
+    let wait = if lane == Lane::Rows { POLL_WAIT } else { Duration::ZERO };
+    read_checked_requests(ledger, checked.height, wait).await
 }

@@ -122,7 +122,7 @@ impl State {
     }
 
     /// If so, no signature of the call can execute. Nor can one under `checked` after a later use.
-    fn is_guard_outdated(&self, guard: &CallGuard, checked: LaneCursor) -> Result<bool> {
+    pub(crate) fn is_guard_outdated(&self, guard: &CallGuard, checked: LaneCursor) -> Result<bool> {
         for key in guard.iterate_keys() {
             let height = self.cache.read_record(key)?.map(|record| record.height);
             if Some(guard.checked_height) < height && height <= Some(checked.height) {

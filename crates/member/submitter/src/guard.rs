@@ -14,61 +14,57 @@ use crate::{State, Submitter};
 
 /// The first byte of an annotation that holds a part of an attachment. No `Annotation` starts with it.
 const ATTACHMENT_TAG: u8 = u8::MAX - 1;
-/// The same, in the call of a class.
-const CLASS_ATTACHMENT_TAG: u8 = u8::MAX;
-/// A guard with more may exclude unrelated calls.
-const MAX_SELECTIVE_ROW_KEYS: usize = 256;
+/// The same, in the call of a stripe.
+const STRIPE_ATTACHMENT_TAG: u8 = u8::MAX;
 /// How long a validator holds a poll of the lane `rows` for a height that it does not have yet.
 const POLL_WAIT: Duration = Duration::from_secs(1);
 
-/// A call with a guard executes only if no other call with one of `classes`, and no call of the lane `rows`
+/// A call with a guard executes only if no other call with one of `stripes`, and no call of the lane `rows`
 /// with one of `row_keys`, was saved above `checked_height`. It is otherwise
 /// [`Resolution::Expired`](crate::Resolution::Expired).
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
 pub struct CallGuard {
-    /// Distinct, and below [`Self::CLASS_COUNT`].
-    pub classes: Vec<u16>,
+    /// Distinct, and below [`Self::STRIPE_COUNT`].
+    pub stripes: Vec<u16>,
     pub checked_height: Height,
     /// Distinct. Each takes one call of a request.
     pub row_keys: Vec<KeyDigest>,
-    /// What the ledger keeps about the check. The calls of `classes` hold 31 bytes each, and further calls
+    /// What the ledger keeps about the check. The calls of `stripes` hold 31 bytes each, and further calls
     /// the rest.
     pub attachment: Vec<u8>,
 }
 
 impl CallGuard {
-    /// Each class takes one call of a request.
-    pub const CLASS_COUNT: u16 = 512;
+    /// Each stripe takes one call of a request.
+    pub const STRIPE_COUNT: u16 = 64;
 
     /// The attachment of the call that precedes `following` in its request.
     pub fn read_attachment(following: &[KeyedCall]) -> Vec<u8> {
         let calls = following.iter().take_while(|call| call.outcomes.is_empty());
         let parts = calls.filter_map(|call| match &call.annotation[..] {
-            [ATTACHMENT_TAG | CLASS_ATTACHMENT_TAG, part @ ..] => Some(part),
+            [ATTACHMENT_TAG | STRIPE_ATTACHMENT_TAG, part @ ..] => Some(part),
             _ => None,
         });
         parts.flatten().copied().collect()
     }
 
-    /// Whether to pause before a signature at the ledger's time `timestamp_ms`. Calls with many row keys
-    /// would otherwise starve the writers of the lane `rows`, and the winner cannot see a conflict. All
-    /// gateways pause in the same third of the seconds.
-    pub(crate) fn must_yield_turn(&self, timestamp_ms: u64) -> bool {
-        self.row_keys.len() > MAX_SELECTIVE_ROW_KEYS && (timestamp_ms / 1000).is_multiple_of(3)
+    /// Whether the guard of the call that precedes `following` in its request has stripes.
+    pub fn has_stripes(following: &[KeyedCall]) -> bool {
+        following.iter().any(|call| call.annotation.first() == Some(&STRIPE_ATTACHMENT_TAG))
     }
 
-    /// The keys of `classes`.
+    /// The keys of `stripes`.
     pub(crate) fn iterate_keys(&self) -> impl Iterator<Item = KeyDigest> {
-        self.classes.iter().map(|class| compute_guard_key("call guard", class))
+        self.stripes.iter().map(|stripe| compute_guard_key("call guard", stripe))
     }
 
     /// The calls without operations that follow the call with `key`.
     pub fn create_calls(&self, key: KeyDigest) -> Vec<Call> {
         let mut parts = self.attachment.chunks(MAX_ANNOTATION_BYTES - 1);
-        let further_keys = (self.classes.len() as u32..parts.len() as u32)
+        let further_keys = (self.stripes.len() as u32..parts.len() as u32)
             .map(|index| (compute_guard_key("call attachment", &(key, index)), ATTACHMENT_TAG));
-        let class_keys = self.iterate_keys().map(|key| (key, CLASS_ATTACHMENT_TAG));
-        let calls = class_keys.chain(further_keys).map(|(key, tag)| {
+        let stripe_keys = self.iterate_keys().map(|key| (key, STRIPE_ATTACHMENT_TAG));
+        let calls = stripe_keys.chain(further_keys).map(|(key, tag)| {
             let annotation = parts.next().map(|part| [&[tag], part].concat());
             Call { key: Some(key), annotation: annotation.unwrap_or_default(), ..Call::default() }
         });
@@ -90,10 +86,11 @@ pub(crate) fn compute_guard_key(domain: &str, value: &impl BorshSerialize) -> Ke
 }
 
 impl Submitter {
-    /// Whether a call of the lane `rows` has outdated `guard`, through the height of the cache.
-    pub async fn has_row_conflict(&self, guard: &CallGuard) -> Result<bool, ClientError> {
-        let last = self.state.view.borrow().cursor.height;
-        self.state.has_row_conflict(guard, last).await
+    /// Whether another call has outdated `guard`, through the height of the cache.
+    pub async fn has_guard_conflict(&self, guard: &CallGuard) -> crate::Result<bool> {
+        let cursor = self.state.view.borrow().cursor;
+        Ok(self.state.is_guard_outdated(guard, cursor)?
+            || self.state.has_row_conflict(guard, cursor.height).await?)
     }
 }
 
@@ -127,7 +124,9 @@ impl State {
                 reader.read_page(LaneStart { after, since_ms: 0 }, wait).await?;
             for link in page.links.iter().filter(|link| link.height <= last) {
                 let mut calls = link.entries.iter().flat_map(|request| &request.calls);
-                if calls.any(|call| keys.contains(&call.key)) {
+                if calls
+                    .any(|call| keys.contains(&call.key) && call.annotation != ROW_GUARD_ANNOTATION)
+                {
                     return Ok(Some(link.height));
                 }
             }

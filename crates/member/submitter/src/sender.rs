@@ -139,10 +139,6 @@ async fn send_request(
 ) -> Result<()> {
     // A request with an expiry from a wrong clock could be ordered long after its caller gave up.
     state.quorum.wait_for_correct_clock(state.config.expiry).await;
-    let timestamp_ms = state.view.borrow().cursor.timestamp_ms;
-    if calls.iter().any(|call| call.submission().extension.guard.must_yield_turn(timestamp_ms)) {
-        sleep(TURN_PAUSE).await;
-    }
     wait_for_current_index(state, calls).await;
     let mut views = state.view.subscribe();
     let view = views.wait_for(|view| view.is_caught_up).await.map(|view| *view);

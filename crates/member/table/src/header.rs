@@ -4,16 +4,12 @@ use std::collections::BTreeMap;
 
 use crate::body::create_reader;
 use crate::error::quote_text;
-use crate::number::{is_date, is_label, may_be_mistyped_number, resembles_number};
+use crate::number::resembles_number;
 use crate::{Schema, TableError};
 
 const DELIMITERS: [u8; 4] = *b",;\t|";
 /// Bound on the lines above the header.
 const MAX_TITLE_LINES: usize = 20;
-/// A line above the header with this many numbers in required columns may be a row.
-const MIN_NUMERIC_VALUES: usize = 2;
-/// A label with one value, such as `Total,1700`, is a title.
-const MIN_ROW_VALUES: usize = 3;
 /// `ref` and `link` resemble `reference` and `linked`; `region` and `line` do not.
 const MIN_NAME_SIMILARITY: f64 = 0.84;
 /// Too many other names, such as `paid`, contain `id`.
@@ -32,10 +28,14 @@ pub(crate) struct Header {
 }
 
 /// Returns the header and the text below it.
-pub(crate) fn find_header(text: &str, schema: Schema) -> Result<(Header, &str), TableError> {
+pub(crate) fn find_header(
+    text: &str,
+    schema: Schema,
+    skips_any_title: bool,
+) -> Result<(Header, &str), TableError> {
     let (mut body_offset, expected) = (0, schema.required.join(","));
     let mut closest: Option<(usize, Vec<&str>)> = None;
-    let is_data = |line| DELIMITERS.iter().any(|&it| resembles_row(line, it, schema));
+    let is_data = |line| DELIMITERS.iter().any(|&it| may_be_row(line, it, schema));
     for (line_number, line) in (1..).zip(text.split_inclusive('\n').take(MAX_TITLE_LINES + 1)) {
         body_offset += line.len();
         for delimiter in DELIMITERS {
@@ -52,10 +52,11 @@ pub(crate) fn find_header(text: &str, schema: Schema) -> Result<(Header, &str), 
                     .check_names()
                     .map_err(|cause| TableError::InvalidHeader { line_number, cause })?;
                 let mut titles = text.lines().take(line_number - 1);
-                if let Some(index) = titles.position(|it| is_data(it) || !header.may_be_title(it)) {
+                if let Some(index) = titles.position(|it| !skips_any_title && is_data(it)) {
                     let cause = format!(
                         "no header above the data; move line {line_number} to the top, or delete this \
-                         line if it is a title"
+                         line if it is a title. A payments file may keep it with a control total: \
+                         --expect-rows or --expect-total, or a gateway's expect_rows or expect_total"
                     );
                     return Err(TableError::InvalidHeader { line_number: index + 1, cause });
                 }
@@ -76,6 +77,17 @@ pub(crate) fn find_header(text: &str, schema: Schema) -> Result<(Header, &str), 
     Err(TableError::InvalidHeader { line_number, cause })
 }
 
+/// Whether `line` has as many filled cells as `schema` has required columns. A quote that is not closed, or one
+/// around a whole row, does not hide them.
+fn may_be_row(line: &str, delimiter: u8, schema: Schema) -> bool {
+    let is_balanced = line.matches('"').count().is_multiple_of(2);
+    let unquoted = line.replace('"', "");
+    let text = if is_balanced { line } else { &unquoted };
+    let record = create_reader(text, delimiter).records().next().and_then(Result::ok);
+    let cells = record.iter().flatten().filter(|cell| !cell.trim().is_empty());
+    cells.count() >= schema.required.len() || resembles_row(line, delimiter, schema)
+}
+
 /// Whether `line`, with its quotes ignored, has as many numbers as `schema` has required columns.
 fn resembles_row(line: &str, delimiter: u8, schema: Schema) -> bool {
     let fields = line.split(char::from(delimiter));
@@ -94,44 +106,6 @@ impl Header {
         resembles_row(line, self.delimiter, self.schema)
             || values.iter().all(|value| value.bytes().any(|byte| byte.is_ascii_digit()))
                 && values.iter().filter(|value| !resembles_number(value)).count() <= 1
-    }
-
-    /// A title such as `Run 12;09.01.2027;1700` has a text in an account column, and is no mistyped row,
-    /// whether its quotes are parsed or ignored.
-    fn may_be_title(&self, line: &str) -> bool {
-        let record = create_reader(line, self.delimiter).records().next().and_then(Result::ok);
-        // The last required column is the amount, which has notations with text.
-        let mut accounts = self.list_required_values(line).into_iter().rev().skip(1);
-        let fields = line.split(char::from(self.delimiter));
-        // A quoted title may contain delimiters, so it takes a further value to overrule quotes.
-        !(self.matches_row(line) && accounts.all(resembles_number)
-            || self.matches_mistyped_row(record.iter().flatten(), MIN_ROW_VALUES)
-            || self.matches_mistyped_row(fields, self.schema.required.len() + 1))
-    }
-
-    /// Whether [`MIN_NUMERIC_VALUES`] required values of `fields` may be numbers. The first or the last
-    /// suffices if the line has every required value, and `min_value_count` in all. A line that starts
-    /// with a label must have that many fields, or those of the header.
-    fn matches_mistyped_row<'a>(
-        &self,
-        fields: impl Iterator<Item = &'a str>,
-        min_value_count: usize,
-    ) -> bool {
-        let fields: Vec<_> = fields.map(|field| field.trim().trim_matches('"').trim()).collect();
-        if fields.len() < min_value_count.min(self.names.len())
-            && fields.first().is_none_or(|first| is_label(first))
-        {
-            return false;
-        }
-        let indexes = self.schema.required.iter().filter_map(|column| self.find_column(column));
-        let values: Vec<_> =
-            indexes.map(|it| fields.get(it).copied().unwrap_or_default()).collect();
-        let is_filled = values.iter().all(|value| !(value.is_empty() || is_date(value)))
-            && fields.iter().take(self.names.len()).filter(|it| !it.is_empty()).count()
-                >= min_value_count;
-        values.iter().filter(|value| may_be_mistyped_number(value)).count() >= MIN_NUMERIC_VALUES
-            || is_filled
-                && values.first().into_iter().chain(values.last()).any(|it| resembles_number(it))
     }
 
     /// In the order of the schema, with the quotes of `line` ignored.

@@ -1,7 +1,7 @@
 //! Reads a table from CSV as spreadsheets save it.
 //!
-//! The header line determines the delimiter and the column order. Title lines above it, empty rows
-//! and padding are skipped.
+//! The header line determines the delimiter and the column order. Empty rows and padding are skipped, and
+//! so is a line above the header that has fewer filled cells than a row needs.
 //!
 //! Invariants: a file yields all of its rows or none; the error names each invalid line, up to a
 //! limit; a value or row that has two readings is an error, never a guess; no input causes a panic.
@@ -37,6 +37,17 @@ pub struct Schema {
 pub fn parse_table<T>(
     bytes: &[u8],
     schema: Schema,
+    convert_row: impl FnMut(&Row) -> Result<T, String>,
+) -> Result<Vec<T>, TableError> {
+    parse_table_with_titles(bytes, schema, false, convert_row)
+}
+
+/// Like [`parse_table`]. With `skips_any_title`, also a line with as many cells as a row may be above the
+/// header, so the caller must check the rows against a control total.
+pub fn parse_table_with_titles<T>(
+    bytes: &[u8],
+    schema: Schema,
+    skips_any_title: bool,
     mut convert_row: impl FnMut(&Row) -> Result<T, String>,
 ) -> Result<Vec<T>, TableError> {
     if WORKBOOK_SIGNATURES.iter().any(|signature| bytes.starts_with(signature)) {
@@ -44,7 +55,7 @@ pub fn parse_table<T>(
     }
     let (text, _, _) = encoding_rs::UTF_8.decode(bytes);
     let text = text.replace("\r\n", "\n").replace('\r', "\n");
-    let (header, body_text) = find_header(&text, schema)?;
+    let (header, body_text) = find_header(&text, schema, skips_any_title)?;
     let body = Body::new(header, body_text);
     let (mut rows, mut errors) = (Vec::new(), LineErrors::default());
     body.visit_rows(|row| match shape::check_shape(row).and_then(|()| convert_row(row)) {

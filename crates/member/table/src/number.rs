@@ -4,7 +4,6 @@ const DECIMAL_MARKS: [char; 2] = ['.', ','];
 /// The spaces are the ordinary, no-break, thin and narrow no-break ones.
 const THOUSANDS_SEPARATORS: [char; 8] =
     ['.', ',', '\'', '\u{2019}', ' ', '\u{a0}', '\u{2009}', '\u{202f}'];
-const DIGIT_HOMOGLYPHS: [char; 4] = ['O', 'o', 'I', 'l'];
 
 #[derive(Clone, Copy)]
 pub(crate) enum Number {
@@ -42,30 +41,6 @@ pub(crate) fn resembles_number(field: &str) -> bool {
     let text = field.trim().trim_matches('"').trim();
     let text = text.strip_prefix(['+', '-']).unwrap_or(text);
     text.split(THOUSANDS_SEPARATORS).all(is_digits) || parse_number(text).is_some()
-}
-
-/// Whether `text` is a number apart from typing errors or a unit, as `O`, `A12` and `500 EUR` are.
-pub(crate) fn may_be_mistyped_number(text: &str) -> bool {
-    match text.split_once(|it: char| it.is_ascii_digit()) {
-        Some((prefix, _)) => prefix.matches(char::is_alphabetic).count() <= 1 && !is_date(text),
-        None => text.contains(DIGIT_HOMOGLYPHS) && !is_label(text),
-    }
-}
-
-/// Whether `text` is a date, or has a letter that resembles no digit.
-pub(crate) fn is_label(text: &str) -> bool {
-    is_date(text) || text.contains(|it: char| it.is_alphabetic() && !DIGIT_HOMOGLYPHS.contains(&it))
-}
-
-/// Whether `text` has the groups of digits of a date or a time, as `09.01.2027`, `2027-01` and `1 May 27`.
-pub(crate) fn is_date(text: &str) -> bool {
-    let is_digit = |character: char| character.is_ascii_digit();
-    let is_date_separator = |separator: &str| {
-        matches!(separator, "-" | "/" | ":") || separator.matches(char::is_alphabetic).count() >= 3
-    };
-    (text.split('.').map(is_digits).eq([true; 3])
-        || text.trim_matches(|it| !is_digit(it)).split(is_digit).any(is_date_separator))
-        && parse_number(text).is_none()
 }
 
 fn parse_scientific(mantissa: &str, exponent: usize) -> Option<Number> {

@@ -1,7 +1,7 @@
 //! A payments file is read exactly, or refused whole.
 
 use proptest::prelude::*;
-use silverbrook_table::{Schema, parse_table};
+use silverbrook_table::{Schema, parse_table, parse_table_with_titles};
 
 const SCHEMA: Schema = Schema {
     required: &["from", "to", "amount"],
@@ -104,39 +104,31 @@ fn row_with_a_date_as_its_first_account_is_not_taken_for_a_title() {
 
 #[test]
 fn row_with_two_errors_is_not_taken_for_a_title() {
-    for row in ["Main,Acme,500,Fee", "0,Acme,five,Fee", "O,l,500,", "O,1,500", "#0,12,500", "0,1"] {
+    for row in ["Main,Acme,500,Fee", "0,Acme,five,Fee", "O,l,500,", "O,1,500", "#0,12,500"] {
         let text = format!("{row}\nfrom,to,amount,reference\n0,1,7,Rent\n");
         assert_refused(text, "line 1: no header above the data");
     }
 }
 
 #[test]
-fn padded_title_is_skipped() {
-    for title in [
-        "Period;1 January 2027;31 January 2027;",
-        "Period;01-Jan-2027;31-Jan-2027;",
-        "Period;1. März 2027;31. März 2027;",
-        "Period;2027-01-01 00:00;2027-01-31 23:59;",
-        "Period;2027-01;2027-03;",
-        "From;2027-01-01;until;2027-01-31",
-        "Run;12;Total;1700",
-        "Payments;January 2027;;",
-        "2027;;;",
-    ] {
+fn title_with_three_filled_cells_needs_a_control_total() {
+    for title in ["Period;2027-01;2027-03;", "Run;12;Total;1700", "Run 12;09.01.2027;1700", "a|b|c"]
+    {
         let text = format!("{title}\nfrom;to;amount;reference\n0;1;7;Rent\n");
-        assert_eq!(parse_payments(text).map(|rows| rows.len()), Ok(1), "{title}");
+        assert_refused(&text, "--expect-rows");
+        assert_eq!(
+            parse_table_with_titles(text.as_bytes(), SCHEMA, true, |_| Ok(())),
+            Ok(vec![()])
+        );
     }
 }
 
 #[test]
-fn title_with_the_field_count_of_a_row_is_refused_only_if_ambiguous() {
-    let format_file = |title| format!("{title}\nfrom;to;amount\n0;1;1700\n");
-    for title in ["Run 12;09.01.2027;1700", "Total;;1700", "Fees;2027;"] {
-        assert_eq!(parse_payments(format_file(title)).map(|rows| rows.len()), Ok(1), "{title}");
+fn padded_title_is_skipped() {
+    for title in ["Payments;January 2027;;", "2027;;;", "Total;;1.700,00", "Fees;2027;"] {
+        let text = format!("{title}\nfrom;to;amount;reference\n0;1;7;Rent\n");
+        assert_eq!(parse_payments(text).map(|rows| rows.len()), Ok(1), "{title}");
     }
-    // Without its `Q`, this title is a valid row.
-    assert_eq!(parse_payments("from;to;amount\n1;2027;1.700,00").unwrap()[0].2, 1700);
-    assert_refused(format_file("Q1;2027;1.700,00"), "delete this line if it is a title");
 }
 
 #[test]
@@ -340,9 +332,7 @@ fn short_row_that_starts_with_a_word_is_not_taken_for_a_title() {
     }
 }
 
-// A known failure: without a plain number, the line has the form of the title `Fees;January;12 rows`.
 #[test]
-#[should_panic(expected = "the line was skipped")]
 fn row_without_any_plain_number_is_not_taken_for_a_title() {
     let result = parse_payments("Main;Acme;500 EUR\nfrom;to;amount\n0;1;7\n");
     assert!(result.is_err(), "the line was skipped");

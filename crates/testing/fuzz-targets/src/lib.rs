@@ -5,7 +5,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use silverbrook_fuzz::{check_decoder, run_with_heap_limit};
 use silverbrook_recursion2::{BRIDGED_KEY_SET, KeySet};
-use silverbrook_runs::PaymentFile;
+use silverbrook_runs::{ControlTotals, PaymentFile};
 use silverbrook_selector::{Circuit, RangeProof};
 use silverbrook_types::compact::ExtensionFormat;
 use silverbrook_types::*;
@@ -58,7 +58,11 @@ pub fn check_decoders(input: &[u8]) -> bool {
 
 /// Asserts that a payment file that is valid without its total has the same rows with it.
 pub fn check_csv(input: &[u8]) -> bool {
-    let parse_file = |total| run_with_heap_limit(input, |input| PaymentFile::parse(input, total));
+    let parse_file = |amount| {
+        run_with_heap_limit(input, |input| {
+            PaymentFile::parse(input, ControlTotals { amount, row_count: None })
+        })
+    };
     let Ok(file) = parse_file(None) else { return parse_file(Some(1)).is_ok() };
     let confirmed = parse_file(Some(file.sum_amounts())).expect("the total is the file's own");
     let [actual, expected] =

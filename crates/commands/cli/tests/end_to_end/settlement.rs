@@ -105,8 +105,14 @@ fn settlement_run_stops_first_and_its_corrections_pay_only_the_unpaid_rows() {
         );
     }
     for (rows, expected) in [
-        ("0,1,101,RE-2027-0001,\n", "line 2 (amount 101) resembles 100"),
-        ("0,1,1,A,true\n0,1,100,RE-2027-0001,\n", "line 3 (amount 100) resembles 100"),
+        (
+            "0,1,101,RE-2027-0001,\n",
+            "line 2 (amount 101) has the payee and reference of a payment of 100",
+        ),
+        (
+            "0,1,1,A,true\n0,1,100,RE-2027-0001,\n",
+            "line 3 (amount 100) has the payee and reference of a payment of 100",
+        ),
     ] {
         workspace.write_file("changed.csv", format!("from,to,amount,reference,linked\n{rows}"));
         workspace.expect_error(2, &format!("{SUBMIT} changed.csv"), expected);
@@ -118,11 +124,12 @@ fn settlement_run_stops_first_and_its_corrections_pay_only_the_unpaid_rows() {
     }
     workspace.expect_json(0, "transfer --cluster net --from 0 --to 1 --amount 9 --reference INV-9");
     write_rows("jan.csv", "0,1,9,inv 9\n0,1,1,INV-10\n");
-    let flags = workspace.expect_advice(submit, "pay the other 1 with a total of 1");
-    assert_eq!(submit_file(&workspace, 0, &format!("jan.csv {flags}"))["paid_outside_run"], 1);
+    let flags = workspace.expect_advice(submit, "pay the others");
+    let statuses = submit_file(&workspace, 1, &format!("jan.csv {flags}"))["statuses"].take();
+    assert_eq!(statuses, json!({ "applied": 1, "possible_duplicate": 1 }));
     let transfer =
         "transfer --cluster net --from 0 --to 1 --amount 1 --reference INV-10 --key urgent";
-    workspace.expect_advice(transfer, "retry");
+    workspace.expect_advice(transfer, "new one");
     for flags in [" --repeat", ""] {
         workspace.expect_json(0, &format!("{transfer}{flags}"));
     }
@@ -193,11 +200,9 @@ fn rerun_of_an_interrupted_transfer_on_another_host_pays_once_and_a_later_one_pa
     // The ledger orders one of the two requests.
     if second.wait_for_exit() != Some(0) {
         assert!(second.read_log().contains("an equal command was applied"));
-        assert!(second.read_log().contains("retry of it, give: --skip-paid"));
-        assert_eq!(
-            workspace.expect_json(0, &format!("{transfer} --skip-paid"))["saved_earlier"],
-            true
-        );
+        let log = second.read_log();
+        let flags = log.split("retry of it, give: ").nth(1).unwrap().lines().next().unwrap();
+        assert_eq!(workspace.expect_json(0, &format!("{transfer} {flags}"))["saved_earlier"], true);
     }
     assert_eq!(get_balance(&workspace), 7);
     for mut process in [(); 3].map(|()| workspace.start_command(transfer)) {
@@ -226,13 +231,14 @@ fn file_and_keyed_transfer_of_one_invoice_never_both_exit_with_0() {
     let (_machine, workspace) = (lock_machine(), Workspace::new());
     workspace.write_file("accounts.csv", ACCOUNTS);
     let _devnet = workspace.start_devnet("--accounts-file accounts.csv");
-    for index in 0..8 {
-        workspace.write_file("rows.csv", format!("from,to,amount,reference\n0,1,1,INV-{index}\n"));
+    for index in 1..=8 {
+        workspace
+            .write_file("rows.csv", format!("from,to,amount,reference\n0,1,{index},INV-{index}\n"));
         let (balance, workspace) = (get_balance(&workspace), &workspace);
         let commands = [
             format!("{SUBMIT} rows.csv --key run-{index}"),
             format!(
-                "transfer --cluster net --from 0 --to 1 --amount 1 --reference INV-{index} \
+                "transfer --cluster net --from 0 --to 1 --amount {index} --reference INV-{index} \
                  --key key-{index}"
             ),
         ];
@@ -242,10 +248,6 @@ fn file_and_keyed_transfer_of_one_invoice_never_both_exit_with_0() {
             threads.map(|thread| thread.join().unwrap().code)
         });
         codes.sort_unstable();
-        let paid_count = get_balance(workspace) - balance;
-        assert!(
-            matches!((paid_count, codes), (1, [0, 2]) | (2, [0 | 1, 1])),
-            "{paid_count}: {codes:?}"
-        );
+        assert_eq!((get_balance(workspace) - balance, codes), (index, [0, 2]));
     }
 }

@@ -1,4 +1,4 @@
-//! A local index of the member's runs and payments, in SQLite, which several commands use at once.
+//! A local index of the member's runs and checked payments, in SQLite, which several commands use at once.
 //!
 //! The ledger is the record, so the index may be lost or old. It alone knows which results this
 //! host has reported; without that, an equal command is in doubt.
@@ -8,27 +8,33 @@ mod rewrite;
 mod runs;
 mod sync;
 
-use std::ops::{ControlFlow, Range};
+use std::ops::ControlFlow;
 use std::path::Path;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use rusqlite::{Connection, ErrorCode, Params, Transaction, TransactionBehavior};
+use rusqlite::{
+    Connection, ErrorCode, OptionalExtension, Params, Transaction, TransactionBehavior,
+};
 use silverbrook_types::{GenesisRoot, Height, KeyDigest, MemberIndex};
 
 use self::integrity::{decode_value, encode_value};
 use crate::error::Result;
 use crate::fingerprint::Fingerprint;
+use crate::matching::Class;
 use crate::name::RunId;
-use crate::record::{Namespace, SavedTransfer, Source, compute_position, compute_transfer_id};
+use crate::record::{SavedTransfer, compute_position};
 use crate::{LedgerTime, SavedCall};
 
 /// SQLite takes milliseconds as a 32-bit integer.
 const MAX_BUSY_TIMEOUT: Duration = Duration::from_millis(i32::MAX as u64);
 
-/// Each column named `value` is in Borsh, followed by a checksum.
+/// In the table `fingerprints`, the namespace of a call. That of a transfer is its [`Class`].
+const CALL_NAMESPACE: u8 = Class::ALL.len() as u8;
+
+/// Each column named `value` is in Borsh, followed by a checksum. A commit is durable when it returns.
 const SCHEMA: &str = "
-    PRAGMA synchronous = NORMAL;
+    PRAGMA synchronous = FULL;
     PRAGMA journal_mode = TRUNCATE;
     PRAGMA cache_size = -262144;
     CREATE TABLE IF NOT EXISTS progress (id INTEGER PRIMARY KEY, value BLOB);
@@ -39,9 +45,8 @@ const SCHEMA: &str = "
     CREATE TABLE IF NOT EXISTS fingerprints (
         fingerprint INTEGER, namespace INTEGER, position INTEGER,
         PRIMARY KEY (fingerprint, namespace, position)) WITHOUT ROWID;
-    CREATE TABLE IF NOT EXISTS runs (
-        id BLOB PRIMARY KEY, recorded_height INTEGER, is_pruned INTEGER, value BLOB);
-    CREATE INDEX IF NOT EXISTS runs_by_recorded_height ON runs (recorded_height);
+    CREATE TABLE IF NOT EXISTS runs (id BLOB PRIMARY KEY, value BLOB);
+    CREATE TABLE IF NOT EXISTS reservations (key BLOB PRIMARY KEY, expiry_ms INTEGER);
     CREATE TABLE IF NOT EXISTS calls (position INTEGER PRIMARY KEY, key BLOB, value BLOB);
     CREATE TABLE IF NOT EXISTS attempts (key BLOB PRIMARY KEY, value BLOB) WITHOUT ROWID;
     CREATE TABLE IF NOT EXISTS reported (id BLOB PRIMARY KEY) WITHOUT ROWID;
@@ -51,17 +56,25 @@ pub struct Index {
     connection: Connection,
 }
 
+/// With the key that its command generated. Formats 3 and 4 had none.
+pub(crate) type StoredCall = (SavedCall, Option<[u8; 16]>);
+
 /// How much of the ledger the index holds.
 #[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Progress {
+    /// For the runs.
     lane_height: Height,
+    /// For the other checked payments. Only format 4 left it at another height.
     feed_height: Height,
     /// The last link of the lane that was pruned before it was read.
     pub gap: LedgerTime,
-    /// The same for the feed.
+    /// The same for the other payments.
     feed_gap: LedgerTime,
     /// The highest `covered_height` of a checkpoint.
     covered_height: Height,
+    /// Through this height, the index has the unchecked payments too. Format 4 stored those, and release 1
+    /// made no others.
+    pub program_height: Height,
 }
 
 /// Where a host keeps the index of `member`, relative to its other state.
@@ -97,16 +110,6 @@ impl Index {
         self.execute_statement("INSERT OR IGNORE INTO reported VALUES (?)", [id])
     }
 
-    /// Like [`Self::mark_reported`], in one transaction.
-    pub(crate) fn mark_all_reported(&self, ids: &[KeyDigest]) -> Result<()> {
-        if ids.is_empty() {
-            return Ok(());
-        }
-        self.run_transaction(TransactionBehavior::Immediate, || {
-            ids.iter().try_for_each(|id| self.mark_reported(&id.0))
-        })
-    }
-
     /// Records that the user has seen the final result of a call with `key`.
     pub(crate) fn mark_call_reported(
         &self,
@@ -115,52 +118,12 @@ impl Index {
     ) -> Result<()> {
         self.run_transaction(TransactionBehavior::Immediate, || {
             saved.into_iter().try_for_each(|saved| self.mark_reported(&saved.request_id.0))?;
-            self.execute_statement("DELETE FROM reported WHERE id = ?", [compute_start_id(key).0])?;
             self.execute_statement("DELETE FROM attempts WHERE key = ?", [key.0])
         })
     }
 
-    /// Records that a command means a call with `key` as a new payment, until such a call is reported.
-    pub(crate) fn mark_call_started(&self, key: KeyDigest) -> Result<()> {
-        self.mark_reported(&compute_start_id(key).0)
-    }
-
-    pub(crate) fn is_call_started(&self, key: KeyDigest) -> Result<bool> {
-        self.is_reported(&compute_start_id(key).0)
-    }
-
     pub(crate) fn is_reported(&self, id: &[u8]) -> Result<bool> {
         self.has_row("SELECT 1 FROM reported WHERE id = ?", [id])
-    }
-
-    /// Records that `--skip-paid` has counted the request or transfer `id` as the payment of the command with `digest`.
-    pub(crate) fn mark_skipped(&self, id: &[u8], digest: KeyDigest) -> Result<()> {
-        self.mark_reported(&[id, &digest.0].concat())
-    }
-
-    pub(crate) fn is_skipped(&self, id: &[u8], digest: KeyDigest) -> Result<bool> {
-        self.is_reported(&[id, &digest.0].concat())
-    }
-
-    /// Like [`Self::mark_skipped`]. If the request of `saved` may hold other payments, reports `saved` alone.
-    pub(crate) fn mark_transfer_skipped(
-        &self,
-        saved: &SavedTransfer,
-        digest: KeyDigest,
-    ) -> Result<()> {
-        self.mark_skipped(&saved.request_id.0, digest)?;
-        if saved.source == Source::Command {
-            return Ok(());
-        }
-        let id = compute_transfer_id(saved.request_id, saved.index);
-        self.mark_skipped(&id.0, digest)?;
-        self.mark_reported(&id.0)
-    }
-
-    /// Whether the command with `digest` may be a retry of the request or transfer `id`: this host has not
-    /// reported it, or has reported it as this command's.
-    pub(crate) fn may_be_retried(&self, id: &[u8], digest: KeyDigest) -> Result<bool> {
-        Ok(!self.is_reported(id)? || self.is_skipped(id, digest)?)
     }
 
     /// Records that a call with `key` may execute above `time`.
@@ -173,33 +136,23 @@ impl Index {
     }
 
     /// The last applied call with `key`.
-    pub(crate) fn find_call(&self, key: KeyDigest) -> Result<Option<SavedCall>> {
-        self.find_last_call(key, |_| Ok(true))
-    }
-
-    /// The call with `key` that `--skip-paid` has counted as the payment of the command with `digest`.
-    pub(crate) fn find_skipped_call(
-        &self,
-        key: KeyDigest,
-        digest: KeyDigest,
-    ) -> Result<Option<SavedCall>> {
-        self.find_last_call(key, |saved| self.is_skipped(&saved.request_id.0, digest))
-    }
-
-    fn find_last_call(
-        &self,
-        key: KeyDigest,
-        accepts: impl Fn(&SavedCall) -> Result<bool>,
-    ) -> Result<Option<SavedCall>> {
-        let (fingerprint, mut found) = (Fingerprint::from_id(key), None);
+    pub(crate) fn find_call(&self, key: KeyDigest) -> Result<Option<StoredCall>> {
+        let fingerprint = Fingerprint::from_digest(key);
         self.read_snapshot(|| self.check_fingerprints([fingerprint]))?;
         let query = "SELECT value FROM fingerprints LEFT JOIN calls USING (position)
                      WHERE fingerprint = ? AND namespace = ? ORDER BY fingerprints.position DESC";
-        self.visit_values(query, (fingerprint.0, Namespace::CallKey as u8), |saved| {
-            found = accepts(&saved)?.then_some(saved);
-            Ok(if found.is_some() { ControlFlow::Break(()) } else { ControlFlow::Continue(()) })
-        })?;
-        Ok(found)
+        self.read_value(query, (fingerprint.0, CALL_NAMESPACE))
+    }
+
+    pub(crate) fn find_transfer(&self, position: i64) -> Result<Option<SavedTransfer>> {
+        self.read_value("SELECT value FROM transfers WHERE position = ?", [position])
+    }
+
+    /// The key of the oldest reservation that is open at `now_ms`.
+    pub(crate) fn find_reservation(&self, now_ms: u64) -> Result<Option<KeyDigest>> {
+        let query = "SELECT key FROM reservations WHERE expiry_ms >= ? ORDER BY expiry_ms, key";
+        let mut statement = self.connection.prepare_cached(query)?;
+        Ok(statement.query_row([now_ms as i64], |row| row.get(0)).optional()?.map(KeyDigest))
     }
 
     pub(crate) fn read_progress(&self) -> Result<Progress> {
@@ -227,20 +180,16 @@ impl Index {
         Ok(found.map(Fingerprint))
     }
 
-    /// Visits the paid transfers of `namespace` with `fingerprint` within `positions`, newest first.
+    /// Visits the paid transfers of `class` with `fingerprint`, newest first.
     pub(crate) fn visit_transfers(
         &self,
         fingerprint: Fingerprint,
-        namespace: Namespace,
-        positions: Range<i64>,
-        visit: impl FnMut(SavedTransfer) -> Result<ControlFlow<()>>,
+        class: Class,
+        mut visit: impl FnMut(SavedTransfer) -> ControlFlow<()>,
     ) -> Result<()> {
         let query = "SELECT value FROM fingerprints LEFT JOIN transfers USING (position)
-                     WHERE fingerprint = ? AND namespace = ?
-                     AND fingerprints.position >= ? AND fingerprints.position < ?
-                     ORDER BY fingerprints.position DESC";
-        let parameters = (fingerprint.0, namespace as u8, positions.start, positions.end);
-        self.visit_values(query, parameters, visit)
+                     WHERE fingerprint = ? AND namespace = ? ORDER BY fingerprints.position DESC";
+        self.visit_values(query, (fingerprint.0, class as u8), |saved| Ok(visit(saved)))
     }
 
     /// Whether `accepts` holds for a stored transfer above the height `after`.
@@ -314,8 +263,4 @@ impl Index {
         }
         Ok(())
     }
-}
-
-fn compute_start_id(key: KeyDigest) -> KeyDigest {
-    KeyDigest::compute("started call", &key)
 }

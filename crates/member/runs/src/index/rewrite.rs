@@ -14,37 +14,55 @@ use super::sync::Update;
 use super::{Index, Progress};
 use crate::error::Result;
 use crate::record::{SavedTransfer, compute_position};
-use crate::{Ledger, LedgerTime, RunSummary, SavedCall};
+use crate::{Ledger, LedgerTime, RunError, RunSummary, SavedCall};
 
 /// SQLite's `user_version`, which format version 3 left at 0.
-const FORMAT_VERSION: u32 = 4;
-/// In the table `reported` once the index has the fingerprints of this build.
-const FINGERPRINTS_MARKER: &[u8] = b"fingerprints 3";
+const FORMAT_VERSION: u32 = 5;
 /// Transfers are rewritten this many at a time.
 const BATCH_SIZE: u32 = 1 << 18;
 
 impl Index {
-    /// Adds the fingerprints and checksums that an earlier build omitted.
+    /// Builds the fingerprints of this format from the stored payments. Earlier releases cannot read the result.
     pub(super) fn migrate_format(&self) -> Result<()> {
-        let read_version =
-            || self.connection.pragma_query_value(None, "user_version", |row| row.get::<_, u32>(0));
-        let is_current = || -> Result<bool> {
-            Ok(read_version()? != 0 && self.is_reported(FINGERPRINTS_MARKER)?)
-        };
+        let is_current =
+            || match self.connection.pragma_query_value(None, "user_version", |row| row.get(0))? {
+                version if version > FORMAT_VERSION => Err(RunError::LaterIndex(version)),
+                version => Ok(version == FORMAT_VERSION),
+            };
         if is_current()? {
             return Ok(());
         }
-        self.apply_update(|update| {
-            if !is_current()? {
-                // Format version 3 has no checksums. Later entries stay, because they show a lost row.
-                if read_version()? == 0 {
-                    let deletion = "DELETE FROM fingerprints; DELETE FROM fingerprint_sums";
-                    self.connection.execute_batch(deletion)?;
-                }
-                update.rewrite_entries()?;
-                self.list_stored_runs()?.iter().try_for_each(|run| self.write_run(run))?;
-                self.mark_reported(FINGERPRINTS_MARKER)?;
+        self.run_transaction(TransactionBehavior::Immediate, || {
+            if is_current()? {
+                return Ok(());
             }
+            let lost_payments = "SELECT 1 FROM fingerprints
+                WHERE position NOT IN (SELECT position FROM transfers)
+                AND position NOT IN (SELECT position FROM calls)";
+            if self.has_row(lost_payments, [])? {
+                return Err(RunError::DamagedIndex("it has lost a payment"));
+            }
+            self.connection.execute_batch(
+                "DELETE FROM fingerprints; DELETE FROM fingerprint_sums;
+                 DROP INDEX IF EXISTS runs_by_recorded_height",
+            )?;
+            let (lane_height, feed_height, gap, feed_gap, covered_height) =
+                self.read_value("SELECT value FROM progress", [])?.unwrap_or_default();
+            let program_height = feed_height;
+            let progress = Progress {
+                lane_height,
+                feed_height,
+                gap,
+                feed_gap,
+                covered_height,
+                program_height,
+            };
+            let mut update = Update::new(self, progress);
+            update.rewrite_entries()?;
+            update.write_changes()?;
+            let runs: Vec<(StoredRun, Option<LedgerTime>)> =
+                self.list_values("SELECT value FROM runs", [])?;
+            runs.iter().try_for_each(|(run, _)| self.write_run(run))?;
             Ok(self.connection.pragma_update(None, "user_version", FORMAT_VERSION)?)
         })
     }
@@ -73,18 +91,19 @@ impl Index {
     }
 
     fn delete_heights_above(&self, height: Height) -> Result<()> {
-        for run in self.list_stored_runs()? {
+        for run in self.list_values("SELECT value FROM runs", [])? {
             self.rewind_run(run, height)?;
         }
         let start = [compute_position(height.next(), 0)];
         self.execute_statement("DELETE FROM transfers WHERE position >= ?", start)?;
         self.execute_statement("DELETE FROM calls WHERE position >= ?", start)?;
         self.delete_fingerprints(start[0])?;
-        let mut update = Update::new(self)?;
-        let Progress { lane_height, feed_height, gap, feed_gap, covered_height } =
+        let mut update = Update::new(self, self.read_progress()?);
+        let Progress { lane_height, feed_height, gap, feed_gap, covered_height, program_height } =
             &mut update.progress;
+        let gaps = [&mut gap.height, &mut feed_gap.height];
         for value in
-            [lane_height, feed_height, &mut gap.height, &mut feed_gap.height, covered_height]
+            [lane_height, feed_height, covered_height, program_height].into_iter().chain(gaps)
         {
             *value = height.min(*value);
         }
@@ -103,31 +122,23 @@ impl Index {
                 summary.amount = summary.amount.saturating_sub(saved.transfer.amount.0.into());
             }
         } else {
-            *summary = RunSummary {
-                is_repeat: summary.is_repeat,
-                ..RunSummary::new(summary.name.clone())
-            };
-            kept.iter().for_each(|saved| summary.add_transfer(saved, &saved.list_fingerprints()));
+            let is_repeat = summary.is_repeat;
+            *summary = RunSummary::new(summary.name.clone());
+            summary.is_repeat = is_repeat;
+            kept.iter().for_each(|saved| summary.add_transfer(saved));
         }
-        // Its last record may be discarded too, so the next checkpoint includes it.
-        run.recorded =
-            run.recorded.filter(|_| summary.row_count > 0).map(|_| LedgerTime::default());
         self.write_run(&run)
-    }
-
-    fn list_stored_runs(&self) -> Result<Vec<StoredRun>> {
-        self.list_values("SELECT value FROM runs", [])
     }
 }
 
 impl Update<'_> {
-    /// Stores each transfer and call again, and adds the fingerprints that it lacks.
+    /// Stores each transfer and call again, with its fingerprints.
     fn rewrite_entries(&mut self) -> Result<()> {
         let (index, mut last_position) = (self.index, Some(-1));
         while let Some(after) = last_position {
             let query = "SELECT value FROM transfers WHERE position > ? ORDER BY position LIMIT ?";
             let transfers: Vec<SavedTransfer> = index.list_values(query, (after, BATCH_SIZE))?;
-            transfers.iter().try_for_each(|saved| self.insert_transfer(saved).map(drop))?;
+            transfers.iter().try_for_each(|saved| self.insert_transfer(saved))?;
             index.insert_fingerprints(std::mem::take(&mut self.fingerprints))?;
             last_position = transfers.last().map(|saved| saved.get_position().max(after + 1));
         }
@@ -135,7 +146,7 @@ impl Update<'_> {
         let calls =
             statement.query_map([], |row| Ok((KeyDigest(row.get(1)?), decode_value(row)?)))?;
         let calls: Vec<(_, SavedCall)> = calls.try_collect()?;
-        calls.iter().try_for_each(|(key, saved)| self.insert_call(*key, saved))
+        calls.into_iter().try_for_each(|(key, saved)| self.insert_call(key, &(saved, None)))
     }
 }
 

@@ -1,46 +1,49 @@
-//! Brings the index up to date, at a cost that follows what is new.
-//!
-//! The lane `rows` says which transfers belong to which run, and the feed has their contents.
+//! Brings the index up to date. It stores the checked payments, so its size does not follow the member's other
+//! traffic. The lanes say which transfers those are, and the feed has their contents.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::HashMap;
 use std::time::Duration;
 
 use itertools::Itertools;
 use rusqlite::TransactionBehavior;
 use silverbrook_types::{
-    FeedTransfer, Height, KeyDigest, KeyedRequest, LaneLink, RequestId, Transfer,
+    FeedTransfer, Height, KeyDigest, KeyedCall, KeyedRequest, LaneLink, Transfer,
 };
 
 use super::integrity::{Entry, encode_value};
-use super::{Index, Progress};
+use super::{CALL_NAMESPACE, Index, Progress, StoredCall};
 use crate::error::Result;
 use crate::fingerprint::Fingerprint;
-use crate::guard::{KeyedCheck, KeyedId};
+use crate::guard::{Attachment, CheckedCall};
+use crate::ledger::read_checked_requests;
 use crate::name::RunId;
-use crate::record::{Checkpoint, Header, Namespace, SavedTransfer, Source, compute_position};
-use crate::row_id::{IdKind, decode_ids};
-use crate::{Ledger, LedgerTime, RunError, SavedCall};
+use crate::record::{Checkpoint, Header, SavedTransfer, Source, compute_position};
+use crate::row_id::decode_ids;
+use crate::turn::{RESERVATION_LIFETIME, decode_reservation};
+use crate::{Ledger, LedgerTime, RunError, SavedCall, compute_call_key};
 
 /// One transaction adds about this many transfers, which take 100 MB until then.
 const MAX_BUFFERED_TRANSFERS: usize = 1 << 19;
 
-/// A request of the lane, with its rows if it belongs to a run.
-struct LaneRequest {
+/// What one request adds to the index.
+#[derive(Default)]
+struct IndexedRequest {
     time: LedgerTime,
-    header: Header,
-    request: KeyedRequest,
-    rows: Vec<SavedTransfer>,
+    header: Option<Header>,
+    transfers: Vec<SavedTransfer>,
+    /// The calls of commands without a key of the caller's.
+    calls: Vec<(KeyDigest, StoredCall)>,
+    checkpoints: Vec<Checkpoint>,
+    reservation: Option<KeyDigest>,
+    /// The keys of its calls without operations, one of which may end a reservation.
+    guard_keys: Vec<KeyDigest>,
 }
 
-/// The page of the lane `keys` that was read last.
-#[derive(Default)]
-struct KeyedRequests {
-    requests: BTreeSet<(Height, RequestId)>,
-    /// By the position of the row.
-    ids: HashMap<i64, KeyedId>,
-    /// By the position of the call.
-    checkpoints: HashMap<i64, Checkpoint>,
-    end: Height,
+/// The feed's entries at one height, which are read when the first is needed.
+struct FeedEntries<'a, L> {
+    ledger: &'a L,
+    time: LedgerTime,
+    entries: HashMap<u32, FeedTransfer>,
 }
 
 /// The changes of one transaction.
@@ -51,77 +54,65 @@ pub(super) struct Update<'a> {
 }
 
 impl Index {
-    /// Reads all of the member's payments, and returns the height through which the index has them.
+    /// Reads the member's checked payments, and returns the time through which the index has them.
     pub async fn synchronize_payments(&self, ledger: &impl Ledger) -> Result<LedgerTime> {
-        let end = self.synchronize_runs(ledger).await?;
-        self.synchronize_feed(ledger, end.height).await.map(|()| end)
-    }
-
-    /// Reads the runs and keyless calls, and returns the height through which the index has them.
-    pub(crate) async fn synchronize_runs(&self, ledger: &impl Ledger) -> Result<LedgerTime> {
         'epochs: loop {
             let epoch = self.follow_epoch(ledger).await?;
-            let start = self.read_progress()?.lane_height;
-            let (mut requests, mut gap, mut after) = (Vec::new(), None, start);
-            let (end, is_caught_up) = loop {
-                let page = tokio::select! {
+            let Progress { lane_height, feed_height, .. } = self.read_progress()?;
+            let (mut after, mut requests, mut gaps) =
+                (lane_height.min(feed_height), Vec::new(), [None; 2]);
+            let mut has_links = false;
+            let page = loop {
+                let mut page = tokio::select! {
                     biased;
-                    page = ledger.read_lane(after, Duration::ZERO) => page?,
+                    page = read_checked_requests(ledger, after, Duration::ZERO) => page?,
                     // No validator serves the page if a restart has discarded `after`.
                     () = wait_for_later_epoch(ledger, epoch) => continue 'epochs,
                 };
-                (gap, after) = (page.gap.or(gap), page.end.height);
-                requests.extend(join_feed(ledger, page.links).await?);
-                let sizes =
-                    requests.iter().map(|entry| entry.request.calls.len().max(entry.rows.len()));
-                if page.is_caught_up || sizes.sum::<usize>() >= MAX_BUFFERED_TRANSFERS {
-                    break (page.end, page.is_caught_up);
+                gaps = [page.rows.gap.or(gaps[0]), page.keys_gap.or(gaps[1])];
+                (after, has_links) = (page.rows.end.height, has_links || page.has_links);
+                for link in std::mem::take(&mut page.rows.links) {
+                    requests.extend(join_feed(ledger, link).await?);
+                }
+                let sizes = requests.iter().map(|it| it.guard_keys.len().max(it.transfers.len()));
+                if page.rows.is_caught_up || sizes.sum::<usize>() >= MAX_BUFFERED_TRANSFERS {
+                    break page.rows;
                 }
             };
             if ledger.get_epoch() != epoch {
                 continue;
             }
-            if !requests.is_empty() || gap.is_some() {
-                self.apply_update(|update| update.append_lane(requests, gap, end.height))?;
+            self.import_release_1(ledger, page.first_lane_height.previous()).await?;
+            if has_links || gaps != [None; 2] {
+                self.apply_update(|update| update.append_requests(requests, gaps, after))?;
             }
-            if is_caught_up {
-                return Ok(end);
+            if page.is_caught_up {
+                return Ok(page.end);
             }
-            tracing::info!(height = %end.height, "reading the member's runs from the ledger");
+            tracing::info!(height = %after, "reading the member's payments from the ledger");
         }
     }
 
-    /// Reads the member's other payments through `end`, which [`Self::synchronize_runs`] returned.
-    pub(crate) async fn synchronize_feed(&self, ledger: &impl Ledger, end: Height) -> Result<()> {
-        let (mut after, mut transfers) = (self.read_progress()?.feed_height, Vec::new());
-        let (mut gap, mut keyed, mut checkpoints) = (None, KeyedRequests::default(), Vec::new());
+    /// Stores the payments through `end`, the last height of release 1. No lane or look-up has those.
+    async fn import_release_1(&self, ledger: &impl Ledger, end: Height) -> Result<()> {
+        let (mut after, mut gap) = (self.read_progress()?.program_height, None);
+        let mut transfers = Vec::new();
         while after < end {
             let page = ledger.read_feed(after, None).await?;
             (gap, after) = (page.gap.or(gap), page.end.height.min(end));
             for link in page.links.into_iter().filter(|link| link.height <= end) {
-                let (time, entries) = (get_link_time(&link), link.entries.into_iter());
-                for entry in entries.filter(|entry| entry.request.member == ledger.member()) {
-                    let source = if time.height < page.first_lane_height {
-                        Source::Release1
-                    } else if keyed.has_request(ledger, time.height, entry.request.id).await? {
-                        Source::Program
-                    } else {
-                        Source::KeylessProgram
-                    };
-                    let saved = convert_entry(time, entry, source);
-                    checkpoints.extend(keyed.checkpoints.remove(&saved.get_position()));
-                    let id = keyed.ids.get(&saved.get_position());
-                    let (key, id_kind) =
-                        id.map(|id| (id.get_key(), IdKind::Recorded(id.recorded))).unzip();
-                    transfers.push(SavedTransfer { key, id_kind, ..saved });
-                }
+                let (time, entries) = (LedgerTime::from(&link), link.entries.into_iter());
+                let own = entries.filter(|entry| entry.request.member == ledger.member());
+                transfers.extend(own.map(|it| SavedTransfer::new(time, it, Source::Release1)));
             }
             if after == end || transfers.len() >= MAX_BUFFERED_TRANSFERS {
                 self.apply_update(|update| {
-                    checkpoints.drain(..).try_for_each(|it| update.apply_checkpoint(it, None))?;
-                    update.append_feed(&mut transfers, gap, after)
+                    let Progress { program_height, feed_gap, .. } = &mut update.progress;
+                    raise_gap(feed_gap, gap, *program_height);
+                    *program_height = after.max(*program_height);
+                    // A journal may have made a row of it.
+                    transfers.drain(..).try_for_each(|saved| update.insert_new_transfer(&saved))
                 })?;
-                transfers.clear();
             }
         }
         Ok(())
@@ -152,7 +143,8 @@ impl Index {
                         key: None,
                         id_kind: None,
                     };
-                    stored.summary.add_transfer(&saved, &update.insert_transfer(&saved)?);
+                    stored.summary.add_transfer(&saved);
+                    update.insert_transfer(&saved)?;
                 }
             }
             self.write_run(&stored)
@@ -164,7 +156,7 @@ impl Index {
         change: impl FnOnce(&mut Update) -> Result<()>,
     ) -> Result<()> {
         self.run_transaction(TransactionBehavior::Immediate, || {
-            let mut update = Update::new(self)?;
+            let mut update = Update::new(self, self.read_progress()?);
             change(&mut update)?;
             update.write_changes()
         })
@@ -172,8 +164,8 @@ impl Index {
 }
 
 impl<'a> Update<'a> {
-    pub fn new(index: &'a Index) -> Result<Self> {
-        Ok(Self { index, progress: index.read_progress()?, fingerprints: Vec::new() })
+    pub fn new(index: &'a Index, progress: Progress) -> Self {
+        Self { index, progress, fingerprints: Vec::new() }
     }
 
     pub fn write_changes(self) -> Result<()> {
@@ -184,193 +176,171 @@ impl<'a> Update<'a> {
         )
     }
 
-    /// Skips the heights that another command has added meanwhile.
-    fn append_lane(
+    /// Skips the heights that another command has added meanwhile. `gaps` are those of `rows` and `keys`.
+    fn append_requests(
         &mut self,
-        requests: Vec<LaneRequest>,
-        gap: Option<LedgerTime>,
+        requests: Vec<IndexedRequest>,
+        gaps: [Option<LedgerTime>; 2],
         end: Height,
     ) -> Result<()> {
-        let start = self.progress.lane_height;
-        self.progress.lane_height = start.max(end);
-        self.progress.gap = gap.filter(|gap| gap.height > start).unwrap_or(self.progress.gap);
-        let mut new_requests = requests.into_iter().filter(|request| request.time.height > start);
-        new_requests.try_for_each(|request| self.append_request(request))
+        let Progress { lane_height, feed_height, .. } = self.progress;
+        raise_gap(&mut self.progress.gap, gaps[0], lane_height);
+        gaps.into_iter().for_each(|gap| raise_gap(&mut self.progress.feed_gap, gap, feed_height));
+        (self.progress.lane_height, self.progress.feed_height) =
+            (lane_height.max(end), feed_height.max(end));
+        for request in requests {
+            let run = request.header.as_ref().and_then(Header::get_run);
+            if request.time.height > if run.is_some() { lane_height } else { feed_height } {
+                self.append_request(request, run)?;
+            }
+        }
+        Ok(())
     }
 
-    fn append_request(&mut self, request: LaneRequest) -> Result<()> {
-        let LaneRequest { time, header, request, rows } = request;
-        if let Some(id) = header.get_run() {
+    fn append_request(&mut self, mut request: IndexedRequest, run: Option<RunId>) -> Result<()> {
+        request.transfers.iter().try_for_each(|saved| self.insert_transfer(saved))?;
+        request.calls.iter().try_for_each(|(key, call)| self.insert_call(*key, call))?;
+        if let Some(id) = run {
             let mut run = self.index.read_run(id)?;
-            if let Header::Opening { name, is_repeat, .. } = &header {
+            if let Some(Header::Opening { name, is_repeat, .. }) = &request.header {
                 run.summary.name.text = name.text.clone().or(run.summary.name.text);
                 run.summary.is_repeat |= is_repeat;
             }
-            for saved in &rows {
-                run.summary.add_transfer(saved, &self.insert_transfer(saved)?);
-            }
-            if run.summary.row_count > 0 {
-                run.recorded.get_or_insert(LedgerTime { height: time.height.previous(), ..time });
-            }
+            request.transfers.iter().for_each(|saved| run.summary.add_transfer(saved));
             self.index.write_run(&run)?;
-        } else if let Some(call) = request.calls.into_iter().next() {
-            let (key, saved) = (call.key, SavedCall::new(time, request.id, call));
-            if saved.is_applied() {
-                self.insert_call(key, &saved)?;
-            }
         }
-        if let Header::Opening { checkpoint, .. } | Header::Call(checkpoint) = header {
-            self.apply_checkpoint(checkpoint, Some(time.timestamp_ms))?;
+        self.update_reservations(&request)?;
+        if let Some(Header::Opening { checkpoint, .. } | Header::Call(checkpoint)) = request.header
+        {
+            request.checkpoints.push(checkpoint);
         }
-        Ok(())
+        request.checkpoints.into_iter().try_for_each(|checkpoint| {
+            let covered_height = &mut self.progress.covered_height;
+            *covered_height = checkpoint.covered_height.max(*covered_height);
+            self.index.apply_checkpoint(checkpoint)
+        })
     }
 
-    fn apply_checkpoint(
-        &mut self,
-        checkpoint: Checkpoint,
-        timestamp_ms: Option<u64>,
-    ) -> Result<()> {
-        self.progress.covered_height = self.progress.covered_height.max(checkpoint.covered_height);
-        self.index.apply_checkpoint(checkpoint, timestamp_ms)
-    }
-
-    /// Skips the requests that the index has, which include those of runs.
-    fn append_feed(
-        &mut self,
-        transfers: &mut [SavedTransfer],
-        gap: Option<LedgerTime>,
-        end: Height,
-    ) -> Result<()> {
-        let Progress { feed_height, feed_gap, .. } = &mut self.progress;
-        *feed_gap = gap.filter(|gap| gap.height > *feed_height).unwrap_or(*feed_gap);
-        *feed_height = end.max(*feed_height);
-        for request in transfers.chunk_by_mut(|left, right| left.request_id == right.request_id) {
-            let position = [request[0].get_position()];
-            if self.index.has_row("SELECT 1 FROM transfers WHERE position = ?", position)? {
-                continue;
-            }
-            if self.index.has_row("SELECT 1 FROM calls WHERE position = ?", position)? {
-                request.iter_mut().for_each(|saved| saved.source = Source::Command);
-            }
-            request.iter().try_for_each(|saved| self.insert_transfer(saved).map(drop))?;
+    fn update_reservations(&self, request: &IndexedRequest) -> Result<()> {
+        let (index, time_ms) = (self.index, request.time.timestamp_ms as i64);
+        index.execute_statement("DELETE FROM reservations WHERE expiry_ms < ?", [time_ms])?;
+        if let Some(key) = request.reservation {
+            let expiry_ms = time_ms + RESERVATION_LIFETIME.as_millis() as i64;
+            index.execute_statement("REPLACE INTO reservations VALUES (?, ?)", (key.0, expiry_ms))
+        } else if index.has_row("SELECT 1 FROM reservations", [])? {
+            let mut keys = request.guard_keys.iter();
+            keys.try_for_each(|key| {
+                index.execute_statement("DELETE FROM reservations WHERE key = ?", [key.0])
+            })
+        } else {
+            Ok(())
         }
-        Ok(())
     }
 
-    pub fn insert_call(&mut self, key: KeyDigest, saved: &SavedCall) -> Result<()> {
-        let position = compute_position(saved.time.height, saved.first_index);
-        self.fingerprints.push((Fingerprint::from_id(key).0, Namespace::CallKey as u8, position));
-        let columns = (position, key.0, encode_value(saved));
+    pub fn insert_call(&mut self, key: KeyDigest, call: &StoredCall) -> Result<()> {
+        let position = compute_position(call.0.time.height, call.0.first_index);
+        self.fingerprints.push((Fingerprint::from_digest(key).0, CALL_NAMESPACE, position));
+        let columns = (position, key.0, encode_value(call));
         self.index.execute_statement("REPLACE INTO calls VALUES (?, ?, ?)", columns)
     }
 
-    /// Stores `saved` if a run or a fingerprint leads to it, and returns its fingerprints.
-    pub fn insert_transfer(&mut self, saved: &SavedTransfer) -> Result<Vec<Fingerprint>> {
-        let (position, fingerprints) = (saved.get_position(), saved.list_fingerprints());
-        let run = saved.get_run().map(|id| id.0);
-        if run.is_some() || !fingerprints.is_empty() {
+    fn insert_new_transfer(&mut self, saved: &SavedTransfer) -> Result<()> {
+        match self.index.find_transfer(saved.get_position())? {
+            Some(_) => Ok(()),
+            None => self.insert_transfer(saved),
+        }
+    }
+
+    /// Stores `saved` if it is paid, or the row of a run.
+    pub fn insert_transfer(&mut self, saved: &SavedTransfer) -> Result<()> {
+        let (position, run) = (saved.get_position(), saved.get_run().map(|id| id.0));
+        if run.is_some() || saved.outcome.is_payment() {
             let columns = (position, run, encode_value(saved));
             self.index.execute_statement("REPLACE INTO transfers VALUES (?, ?, ?)", columns)?;
         }
-        let namespace = saved.get_namespace() as u8;
-        self.fingerprints
-            .extend(fingerprints.iter().map(|fingerprint| (fingerprint.0, namespace, position)));
-        Ok(fingerprints)
+        let (namespace, fingerprints) = (saved.get_class() as u8, saved.list_fingerprints());
+        self.fingerprints.extend(fingerprints.iter().map(|it| (it.0, namespace, position)));
+        Ok(())
     }
 }
 
-impl KeyedRequests {
-    /// `height` is finalized, and never decreases between two calls.
-    async fn has_request(
+impl<L: Ledger> FeedEntries<'_, L> {
+    /// The transfers of `call`. An operation that opens an account has none.
+    async fn take_transfers(
         &mut self,
-        ledger: &impl Ledger,
-        height: Height,
-        id: RequestId,
-    ) -> Result<bool> {
-        while self.end < height {
-            let page = ledger.read_keys(height.previous()).await?;
-            *self = Self { end: page.end.height, ..Self::default() };
-            for link in &page.links {
-                link.entries.iter().for_each(|request| self.add_request(link.height, request));
-            }
+        call: &KeyedCall,
+        source: Source,
+    ) -> Result<Vec<SavedTransfer>> {
+        let (height, is_row) = (self.time.height, matches!(source, Source::Run(_)));
+        if !is_row && !call.outcomes.iter().any(|outcome| outcome.is_payment()) {
+            return Ok(Vec::new());
+        } else if self.entries.is_empty() {
+            let page = self.ledger.read_feed(height.previous(), Some(1)).await?;
+            let links = page.links.into_iter().filter(|link| link.height == height);
+            self.entries.extend(links.flat_map(|link| link.entries).map(|it| (it.index, it)));
         }
-        Ok(self.requests.contains(&(height, id)))
-    }
-
-    fn add_request(&mut self, height: Height, request: &KeyedRequest) {
-        self.requests.insert((height, request.id));
-        for (call, check) in KeyedCheck::decode_all(request) {
-            let start = compute_position(height, call.first_index);
-            self.checkpoints.extend(check.checkpoint.map(|checkpoint| (start, checkpoint)));
-            let positions = (start..).take(call.outcomes.len());
-            self.ids.extend(
-                positions.zip(check.ids).filter_map(|(position, id)| Some((position, id?))),
-            );
-        }
+        let take_transfer = |index| {
+            let entry = self.entries.remove(&index).ok_or(RunError::PrunedDuringRead(height))?;
+            Ok(SavedTransfer::new(self.time, entry, source))
+        };
+        (call.first_index..).take(call.outcomes.len()).map(take_transfer).collect()
     }
 }
 
-/// Reads only the parts of the feed that hold the rows of `links`.
+/// Reads the feed only at the height of `link`, and only if that has a checked payment.
 async fn join_feed(
     ledger: &impl Ledger,
-    links: Vec<LaneLink<KeyedRequest>>,
-) -> Result<Vec<LaneRequest>> {
-    let mut requests = Vec::new();
-    for link in links {
-        let (time, mut entries) = (get_link_time(&link), HashMap::new());
-        for request in link.entries {
-            let Some(header) = Header::decode(&request) else { continue };
-            let mut rows = Vec::new();
-            if let Some(run) = header.get_run() {
-                if entries.is_empty() {
-                    let page = ledger.read_feed(time.height.previous(), Some(1)).await?;
-                    let feed = page.links.into_iter().filter(|link| link.height == time.height);
-                    entries.extend(
-                        feed.flat_map(|link| link.entries).map(|entry| (entry.index, entry)),
-                    );
-                }
-                for (call_index, call) in request.calls.iter().enumerate() {
-                    if call.outcomes.is_empty() {
-                        continue;
-                    }
-                    let mut ids = decode_ids(call, &request.calls[call_index + 1..]).into_iter();
-                    let id_kind = call
-                        .annotation
-                        .first()
-                        .and_then(|_| borsh::from_slice(&call.annotation).ok());
-                    for index in (call.first_index..).take(call.outcomes.len()) {
-                        let entry = entries.remove(&index);
-                        let entry = entry.ok_or(RunError::PrunedDuringRead(time.height))?;
-                        let saved = convert_entry(time, entry, Source::Run(run));
-                        let id_kind = ids.next().flatten().map(IdKind::Recorded).or(id_kind);
-                        rows.push(SavedTransfer { key: Some(call.key), id_kind, ..saved });
-                    }
+    link: LaneLink<KeyedRequest>,
+) -> Result<Vec<IndexedRequest>> {
+    let (time, mut requests) = (LedgerTime::from(&link), Vec::new());
+    let mut feed = FeedEntries { ledger, time, entries: HashMap::new() };
+    for request in link.entries {
+        let guards = request.calls.iter().filter(|call| call.outcomes.is_empty());
+        let mut indexed = IndexedRequest {
+            time,
+            header: Header::decode(&request),
+            reservation: decode_reservation(&request),
+            guard_keys: guards.map(|call| call.key).collect(),
+            ..IndexedRequest::default()
+        };
+        let mut add_call = |call: &KeyedCall, generated_key| {
+            let saved = SavedCall::new(time, request.id, call.clone());
+            let key = compute_call_key(call.content_digest);
+            indexed.calls.extend(saved.is_applied().then_some((key, (saved, generated_key))));
+        };
+        if let Some(run) = indexed.header.as_ref().and_then(Header::get_run) {
+            for group in request.calls.chunk_by(|_, next| next.outcomes.is_empty()) {
+                let (call, mut ids) = (&group[0], decode_ids(&group[0], &group[1..]).into_iter());
+                let id_kind =
+                    call.annotation.first().and_then(|_| borsh::from_slice(&call.annotation).ok());
+                for saved in feed.take_transfers(call, Source::Run(run)).await? {
+                    let id_kind = ids.next().flatten().or(id_kind);
+                    indexed.transfers.push(SavedTransfer { key: Some(call.key), id_kind, ..saved });
                 }
             }
-            requests.push(LaneRequest { time, header, request, rows });
+        } else if indexed.header.is_some() {
+            add_call(&request.calls[0], None);
+            indexed.transfers = feed.take_transfers(&request.calls[0], Source::Command).await?;
         }
+        for CheckedCall { call, source, attachment } in CheckedCall::decode_all(&request) {
+            if let Attachment::Command { generated_key: key @ Some(_), .. } = attachment {
+                add_call(&call, key);
+            }
+            for (offset, saved) in feed.take_transfers(&call, source).await?.into_iter().enumerate()
+            {
+                let (key, id_kind) = attachment.find_id(offset).unzip();
+                indexed.transfers.push(SavedTransfer { key: key.flatten(), id_kind, ..saved });
+            }
+            indexed.checkpoints.extend(attachment.into_checkpoint());
+        }
+        requests.push(indexed);
     }
     Ok(requests)
 }
 
-fn get_link_time<T>(link: &LaneLink<T>) -> LedgerTime {
-    LedgerTime { height: link.height, timestamp_ms: link.timestamp_ms }
-}
-
-fn convert_entry(time: LedgerTime, entry: FeedTransfer, source: Source) -> SavedTransfer {
-    let FeedTransfer { index, request, transfer, text_reference, outcome, .. } = entry;
-    let (request_id, key, id_kind) = (request.id, None, None);
-    SavedTransfer {
-        time,
-        index,
-        request_id,
-        transfer,
-        text_reference,
-        outcome,
-        source,
-        key,
-        id_kind,
-    }
+/// Replaces `stored` if `gap` is later than it and than `read_height`.
+fn raise_gap(stored: &mut LedgerTime, gap: Option<LedgerTime>, read_height: Height) {
+    *stored = gap.filter(|gap| gap.height > read_height.max(stored.height)).unwrap_or(*stored);
 }
 
 async fn wait_for_later_epoch(ledger: &impl Ledger, epoch: silverbrook_client::EpochId) {

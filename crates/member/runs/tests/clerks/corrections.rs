@@ -2,7 +2,7 @@
 
 use itertools::Itertools;
 
-use crate::retries::{Host, format_file};
+use crate::host::{Host, format_file};
 
 #[tokio::test(start_paused = true)]
 async fn correction_is_compared_with_a_row_of_a_later_request() {
@@ -20,7 +20,7 @@ async fn correction_of_any_fields_is_compared_with_its_run() {
         ("0,99,50,INV-18", "0,3,5,INV-18", resembles),
         ("0,99,50,Other", "0,3,5,INV-18", resembles),
         ("0,99,5,INV-18\n0,99,5,INV-18", "0,99,5,INV-18\n0,3,5,INV-18", resembles),
-        ("0,99,50,Other", "0,3,5,INV-19", Ok(1)),
+        ("0,99,50,Other", "0,3,6,INV-19", Ok(1)),
         ("2,3,5,INV-18", "0,3,5,INV-18", resembles),
     ] {
         let (host, command) = (Host::new(), "a --allow-partial");

@@ -22,7 +22,7 @@ use crate::PlantedBug;
 
 pub const MEMBER: MemberIndex = MemberIndex(0);
 /// Accounts 0 and 1 never lack funds. This one starts empty.
-pub const SMALL_ACCOUNT: u32 = 2;
+const SMALL_ACCOUNT: u32 = 2;
 pub const PAYEES: std::ops::Range<u32> = 3..9;
 pub const DAY: Duration = Duration::from_hours(24);
 const START_MS: u64 = 1_800_000_000_000;
@@ -31,8 +31,6 @@ const BATCH_INTERVAL: Duration = Duration::from_millis(200);
 #[derive(Clone)]
 pub struct MockLedger {
     state: Rc<RefCell<LedgerState>>,
-    /// The ledger attributes this handle's requests to the command with this index.
-    command_index: usize,
 }
 
 struct LedgerState {
@@ -47,21 +45,26 @@ struct LedgerState {
     keys: Vec<LaneLink<KeyedRequest>>,
     feed: Vec<LaneLink<FeedTransfer>>,
     pruned_height: Height,
-    first_lane_height: Height,
     restart_height: Option<Height>,
-    /// With the time of arrival and the command's index.
-    mempool: Vec<(Instant, usize, Request)>,
+    /// With the time of arrival.
+    mempool: Vec<(Instant, Request)>,
     stall_end: Instant,
+    next_delay: Option<Duration>,
+    /// Added to the delay of each request of a run.
+    run_delay: Duration,
     account_read_count: usize,
-    /// Each applied transfer that the model has not yet taken, with the command's index.
-    payments: Vec<(usize, Transfer)>,
 }
 
 impl MockLedger {
     pub fn new(seed: u64, bug: Option<PlantedBug>) -> Self {
-        let accounts = (0..PAYEES.end).map(|id| Account {
-            owner: if id <= SMALL_ACCOUNT { MEMBER } else { MemberIndex(1) },
-            balance: Amount(if id < SMALL_ACCOUNT { 1 << 60 } else { 0 }),
+        Self::with_payers(seed, bug, 0)
+    }
+
+    /// The member has `payer_count` further accounts after [`PAYEES`], which never lack funds.
+    pub fn with_payers(seed: u64, bug: Option<PlantedBug>, payer_count: u32) -> Self {
+        let accounts = (0..PAYEES.end + payer_count).map(|id| Account {
+            owner: if PAYEES.contains(&id) { MemberIndex(1) } else { MEMBER },
+            balance: Amount(if (SMALL_ACCOUNT..PAYEES.end).contains(&id) { 0 } else { 1 << 50 }),
         });
         let state = LedgerState {
             rng: StdRng::seed_from_u64(!seed),
@@ -74,18 +77,22 @@ impl MockLedger {
             keys: Vec::new(),
             feed: Vec::new(),
             pruned_height: Height(0),
-            first_lane_height: Height(1),
             restart_height: None,
             mempool: Vec::new(),
             stall_end: Instant::now(),
+            next_delay: None,
+            run_delay: Duration::ZERO,
             account_read_count: 0,
-            payments: Vec::new(),
         };
-        Self { state: Rc::new(state.into()), command_index: 0 }
+        Self { state: Rc::new(state.into()) }
     }
 
-    pub fn connect_command(&self, command_index: usize) -> Self {
-        Self { state: self.state.clone(), command_index }
+    pub fn draw_bytes<const N: usize>(&self) -> [u8; N] {
+        self.state.borrow_mut().rng.random()
+    }
+
+    pub fn get_height(&self) -> Height {
+        self.state.borrow().get_height()
     }
 
     /// Orders batches while `work` runs.
@@ -111,76 +118,41 @@ impl MockLedger {
         }
     }
 
-    /// Executes `call` at once, as a gateway would.
-    pub fn execute_call(&self, call: Call) -> SavedCall {
-        let saved = self.execute_keyless_call(call);
-        let LedgerTime { height, timestamp_ms } = saved.time;
-        let entries = vec![KeyedRequest { id: saved.request_id, calls: Vec::new() }];
-        self.state.borrow_mut().keys.push(LaneLink { height, timestamp_ms, entries });
-        saved
+    /// Executes `call` at once under a new key, as a program's call to a gateway would.
+    pub fn execute_call(&self, call: Call) {
+        self.execute_keyless_call(Call { key: Some(KeyDigest(self.draw_bytes())), ..call });
     }
 
-    /// Executes `call` and the calls of its guard at once, as `transfer --key` would.
-    pub fn execute_guarded_call(&self, call: Call, guard: &CallGuard) -> SavedCall {
-        self.execute_request(self.create_guarded_calls(call, guard))
+    pub fn execute_keyless_call(&self, call: Call) {
+        let request = self.sign_keyed_calls(vec![call], Height(0));
+        self.state.borrow_mut().append_batch(vec![request.request]);
     }
 
-    /// Sends `call` and its guard through the mempool, and returns whether they were ordered.
-    pub async fn send_guarded_call(&self, call: Call, guard: &CallGuard) -> bool {
-        let request =
-            self.sign_keyed_calls(self.create_guarded_calls(call, guard), guard.checked_height);
-        let key = request.key;
-        self.send_request(SignedRequest { request, signature: Default::default() }, DAY)
-            .await
-            .unwrap();
-        while self.state.borrow().mempool.iter().any(|(.., request)| request.key == key) {
-            sleep(BATCH_INTERVAL).await;
-            self.state.borrow_mut().order_batch();
-        }
-        self.state.borrow().keys.iter().flat_map(|link| &link.entries).any(|it| it.id == key.id)
+    /// Sends `call` and its guard through the mempool, and returns the result if they were ordered.
+    pub async fn send_guarded_call(
+        &self,
+        key: KeyDigest,
+        call: &Call,
+        guard: &CallGuard,
+    ) -> Option<SavedCall> {
+        let calls = [vec![Call { key: Some(key), ..call.clone() }], guard.create_calls(key)];
+        let signed = self.sign_keyed_calls(calls.concat(), guard.checked_height);
+        let id = signed.request.key.id;
+        self.send_request(signed, DAY).await.unwrap();
+        self.find_key(key).filter(|saved| saved.request_id == id)
     }
 
-    fn create_guarded_calls(&self, call: Call, guard: &CallGuard) -> Vec<Call> {
-        let key = KeyDigest(self.state.borrow_mut().rng.random());
-        [vec![Call { key: Some(key), ..call }], guard.create_calls(key)].concat()
+    pub fn find_key(&self, key: KeyDigest) -> Option<SavedCall> {
+        self.state.borrow().keys.iter().find_map(|link| {
+            let request = link.entries.iter().find(|request| request.calls[0].key == key)?;
+            let KeyedCall { first_index, outcomes, .. } = request.calls[0].clone();
+            Some(SavedCall { time: link.into(), first_index, request_id: request.id, outcomes })
+        })
     }
 
-    fn sign_keyed_calls(&self, calls: Vec<Call>, checked_height: Height) -> Request {
+    fn sign_keyed_calls(&self, calls: Vec<Call>, checked_height: Height) -> SignedRequest {
         let expiry_ms = self.compute_expiry_ms(DEFAULT_EXPIRY);
-        let mut request = self.sign_calls(None, calls, checked_height, expiry_ms).unwrap().request;
-        request.extension.as_mut().unwrap().lane = Lane::Keys;
-        request
-    }
-
-    pub fn execute_keyless_call(&self, call: Call) -> SavedCall {
-        self.execute_request(vec![call])
-    }
-
-    fn execute_request(&self, calls: Vec<Call>) -> SavedCall {
-        let request = self.sign_keyed_calls(calls, Height(0));
-        let (request_id, mut state) = (request.key.id, self.state.borrow_mut());
-        state.append_batch(vec![(self.command_index, request)]);
-        let LaneLink { height, timestamp_ms, ref entries } = *state.feed.last().unwrap();
-        let outcomes = entries.iter().map(|entry| entry.outcome).collect();
-        SavedCall {
-            time: LedgerTime { height, timestamp_ms },
-            first_index: 0,
-            request_id,
-            outcomes,
-        }
-    }
-
-    /// Adds a transfer of another member to the feed.
-    pub fn receive_transfer(&self, call: Call) {
-        self.execute_keyless_call(call);
-        let mut state = self.state.borrow_mut();
-        state.feed.last_mut().unwrap().entries[0].request.member = MemberIndex(1);
-    }
-
-    /// Makes the heights so far those of release 1, which had no lanes.
-    pub fn upgrade_from_release_1(&self) {
-        let mut state = self.state.borrow_mut();
-        state.first_lane_height = state.get_height().next();
+        self.sign_calls(None, calls, Lane::Keys, checked_height, expiry_ms).unwrap()
     }
 
     /// Discards the history above `height`, but not its effect on the balances.
@@ -206,6 +178,15 @@ impl MockLedger {
         self.state.borrow_mut().stall_end = Instant::now() + duration;
     }
 
+    pub fn delay_next_request(&self, delay: Duration) {
+        self.state.borrow_mut().next_delay = Some(delay);
+    }
+
+    /// Makes the host of the runs that much further from the leader than the others.
+    pub fn set_distance(&self, delay: Duration) {
+        self.state.borrow_mut().run_delay = delay;
+    }
+
     pub fn prune_history(&self, min_age: Duration) {
         let cutoff_ms = self.get_time_ms() - min_age.as_millis() as u64;
         let mut state = self.state.borrow_mut();
@@ -213,17 +194,14 @@ impl MockLedger {
         state.pruned_height = state.pruned_height.max(Height(count as u64).previous());
     }
 
-    pub fn has_pruned_transfers(&self) -> bool {
-        let state = self.state.borrow();
-        state.feed.first().is_some_and(|link| link.height <= state.pruned_height)
-    }
-
     pub fn get_balance(&self, account: u32) -> u64 {
         self.state.borrow().accounts.accounts()[account as usize].balance.0
     }
 
-    pub fn take_payments(&self) -> Vec<(usize, Transfer)> {
-        std::mem::take(&mut self.state.borrow_mut().payments)
+    pub fn list_payments(&self) -> Vec<Transfer> {
+        let state = self.state.borrow();
+        let entries = state.feed.iter().flat_map(|link| &link.entries);
+        entries.filter(|entry| entry.outcome.is_payment()).map(|entry| entry.transfer).collect()
     }
 
     async fn delay_response(&self) {
@@ -264,7 +242,12 @@ impl Ledger for MockLedger {
         Ok(page)
     }
 
-    async fn read_keys(&self, after: Height) -> Result<Page<KeyedRequest>, ClientError> {
+    async fn read_keys(
+        &self,
+        after: Height,
+        wait: Duration,
+    ) -> Result<Page<KeyedRequest>, ClientError> {
+        sleep(wait.min(BATCH_INTERVAL)).await;
         self.delay_response().await;
         Ok(self.state.borrow_mut().read_page(|state| &state.keys, after, usize::MAX))
     }
@@ -277,7 +260,7 @@ impl Ledger for MockLedger {
         self.delay_response().await;
         let mut state = self.state.borrow_mut();
         let mut page = state.read_page(|state| &state.feed, after, limit.unwrap_or(usize::MAX));
-        if limit.is_none() && state.bug == Some(PlantedBug::IgnoresTransfers) {
+        if limit.is_none() && state.bug == Some(PlantedBug::IgnoresPrograms) {
             page.links.clear();
         }
         page.gap.take_if(|_| state.bug == Some(PlantedBug::IgnoresFeedPruning));
@@ -295,6 +278,7 @@ impl Ledger for MockLedger {
         &self,
         _: Option<RequestId>,
         mut calls: Vec<Call>,
+        lane: Lane,
         mut checked_height: Height,
         expiry_ms: u64,
     ) -> Result<SignedRequest, ClientError> {
@@ -304,31 +288,36 @@ impl Ledger for MockLedger {
                 let guards = calls.iter_mut().filter(|call| call.operations.is_empty());
                 guards.for_each(|call| call.key = Some(KeyDigest(state.rng.random())));
             }
+            Some(PlantedBug::OmitsStripes) if lane == Lane::Keys => {
+                let stripes =
+                    calls[1..].iter_mut().filter(|it| it.annotation != ROW_GUARD_ANNOTATION);
+                stripes.for_each(|call| call.key = Some(KeyDigest(state.rng.random())));
+            }
             Some(PlantedBug::OverstatesCheckedHeight) => checked_height = state.get_height() + 100,
             _ => {}
         }
         let key = RequestKey { member: MEMBER, id: RequestId(state.rng.random()) };
         let request =
-            Request::from_calls(key, expiry_ms, Lane::Rows, checked_height, Salt::default(), calls);
+            Request::from_calls(key, expiry_ms, lane, checked_height, Salt::default(), calls);
         assert!(request.iterate_keys().all_unique());
         assert!(request.iterate_calls().count() <= limits::MAX_REQUEST_CALLS);
         assert!((1..=limits::MAX_REQUEST_OPERATIONS).contains(&request.operations.len()));
         Ok(SignedRequest { request, signature: Default::default() })
     }
 
-    async fn confirm_exclusion(&self, signed: &SignedRequest) -> bool {
-        let state = self.state.borrow();
-        let mut saved = state.lane.iter().flat_map(|link| &link.entries);
-        saved.all(|saved| saved.id != signed.request.key.id)
-            && state.window.check_finalized(&signed.request).is_err()
-    }
-
     async fn send_request(&self, signed: SignedRequest, _: Duration) -> Result<(), ClientError> {
-        let mut state = self.state.borrow_mut();
-        let max_delay_ms = if state.rng.random_bool(0.05) { 15_000 } else { 400 };
-        let arrival =
-            Instant::now() + Duration::from_millis(state.rng.random_range(0..max_delay_ms));
-        state.mempool.push((arrival, self.command_index, signed.request));
+        let key = signed.request.key;
+        {
+            let mut state = self.state.borrow_mut();
+            let max_delay_ms = if state.rng.random_bool(0.05) { 15_000 } else { 400 };
+            let delay = Duration::from_millis(state.rng.random_range(0..max_delay_ms));
+            let is_run = signed.request.extension.as_ref().is_some_and(|it| it.lane == Lane::Rows);
+            let delay = state.next_delay.take().unwrap_or(delay + state.run_delay * is_run.into());
+            state.mempool.push((Instant::now() + delay, signed.request));
+        }
+        while self.state.borrow().mempool.iter().any(|(_, request)| request.key == key) {
+            sleep(BATCH_INTERVAL / 4).await;
+        }
         Ok(())
     }
 }
@@ -353,22 +342,22 @@ impl LedgerState {
             .filter(|(.., request)| {
                 request.check_expiry(time_ms).is_ok() && selection.try_add(request)
             })
-            .map(|(_, command_index, request)| (command_index, request))
+            .map(|(_, request)| request)
             .collect();
         self.append_batch(requests);
     }
 
-    fn append_batch(&mut self, requests: Vec<(usize, Request)>) {
+    fn append_batch(&mut self, requests: Vec<Request>) {
         let (height, timestamp_ms) = (self.get_height().next(), self.get_time_ms());
         self.timestamps_ms.push(timestamp_ms);
-        let keys = requests.iter().flat_map(|(_, request)| request.iterate_keys());
+        let keys = requests.iter().flat_map(|request| request.iterate_keys());
         let keys = keys
             .filter(|key| !(key.is_row_guard && self.bug == Some(PlantedBug::IgnoresRowGuards)))
             .collect();
         self.window.append_batch(BatchKeys { height, timestamp_ms, keys });
         self.window.finalize_height(height);
         let (mut keyed, mut transfers) = (Vec::new(), Vec::new());
-        for (command_index, request) in &requests {
+        for request in &requests {
             let operations = request.iterate_operations().collect_vec();
             let outcomes = compute_outcomes(&self.accounts, &operations).unwrap();
             self.accounts.apply_outcomes(&operations, &outcomes).unwrap();
@@ -382,7 +371,6 @@ impl LedgerState {
                 request.operations.iter().zip(&outcomes).enumerate()
             {
                 let transfer = *operation.as_transfer().unwrap();
-                self.payments.extend(outcome.is_payment().then_some((*command_index, transfer)));
                 transfers.push(FeedTransfer {
                     index: transfers.len() as u32,
                     request: request.key,
@@ -425,10 +413,9 @@ impl LedgerState {
             end: get_time(
                 kept.get(link_count).map_or(self.get_height(), |next| next.height.previous()),
             ),
-            gap: (pruned.last().filter(|_| self.bug != Some(PlantedBug::IgnoresPruning)))
-                .map(|link| get_time(link.height)),
+            gap: pruned.last().map(|link| get_time(link.height)),
             is_caught_up: kept.len() <= link_count,
-            first_lane_height: self.first_lane_height,
+            first_lane_height: Height(1),
         }
     }
 }

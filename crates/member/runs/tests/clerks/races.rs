@@ -3,21 +3,18 @@
 use std::time::Duration;
 
 use itertools::Itertools;
-use silverbrook_runs::*;
-use silverbrook_types::Height;
+use tokio::time::sleep;
 
-use crate::resemblance::create_transfer;
-use crate::retries::{Host, format_file};
+use crate::host::{Host, create_call, format_file};
+use crate::ledger::MockLedger;
 
 /// A gateway pays 5 to account 3 under `reference` and `id`, after `submit` has signed `rows`.
 async fn overtake_rows(rows: &str, reference: &str, id: &str, expected: Result<usize, &str>) {
     let (host, text) = (Host::new(), format_file(&format!("0,3,5,{reference},{id}")));
-    let guard =
-        create_file_guard(&PaymentFile::parse(text.as_bytes(), None).unwrap(), Some(Height(0)));
-    host.ledger.stall_ordering(Duration::from_secs(4));
+    host.ledger.delay_next_request(Duration::from_secs(8));
     let payment = async {
-        tokio::time::sleep(Duration::from_secs(2)).await;
-        host.ledger.execute_guarded_call(create_transfer(reference), &guard);
+        sleep(Duration::from_secs(2)).await;
+        assert!(Host::connect(&host.ledger).post_file(&text, &|_| true).await);
     };
     tokio::join!(host.expect_rows("a", rows, expected), payment);
 }
@@ -44,9 +41,9 @@ async fn row_in_flight_is_stopped_by_its_amount() {
 async fn linked_group_in_flight_is_stopped_by_its_last_row() {
     for row_count in [100, 1024] {
         let others = (1..row_count).map(|it| format!("0,4,1,Grid fee {it},a-{it},true\n")).join("");
-        let rows = format!("{others}0,3,5,INV-1,last");
+        let rows = format!("{others}0,3,5,INV-1,last_1");
         overtake_rows(&rows, "INV-1", "", Err("resemble")).await;
-        overtake_rows(&rows, "INV-2", "", Ok(row_count)).await;
+        overtake_rows(&rows, "INV-2", "other_1", Ok(row_count)).await;
     }
 }
 
@@ -86,40 +83,45 @@ async fn request_that_is_saved_during_a_retry_causes_no_rejection() {
     }
 }
 
-/// Pays a linked group of 400 rows to `payee`, while a gateway pays account 3 every 50 ms for 60 s.
-async fn pay_group_under_load(payee: u32) {
-    let host = Host::new();
-    let rows = (1..=400).map(|it| format!("0,{payee},1,INV-{it},id-{it},{}", it < 400)).join("\n");
-    let load = async {
-        for reference in (0..1200).map(|number| format!("Fee {number}")) {
-            let text = format_file(&format!("0,3,5,{reference}"));
-            let file = PaymentFile::parse(text.as_bytes(), None).unwrap();
-            let guard = create_file_guard(&file, Some(Height(0)));
-            host.ledger.execute_guarded_call(create_transfer(&reference), &guard);
-            tokio::time::sleep(Duration::from_millis(50)).await;
+/// Three hosts pay account 3, each as fast as it can, while `rows` are paid.
+async fn pay_under_load(seed: u64, rows: &str) {
+    let host = Host::connect(&MockLedger::new(seed, None));
+    host.ledger.set_distance(Duration::from_millis(500));
+    let load = (0..3).map(async |host_index| {
+        let other = Host::connect(&host.ledger);
+        for number in 0.. {
+            let call = create_call(0, 3, 5, &format!("Fee {host_index}-{number}"));
+            other.send_transfer(&call, None).await.unwrap();
         }
+    });
+    let payment = async {
+        sleep(Duration::from_secs(2)).await;
+        host.expect_rows("a", rows, Ok(rows.lines().count())).await;
     };
     tokio::select! {
-        () = host.expect_rows("a", &rows, Ok(400)) => {}
-        () = load => panic!("the group is unpaid after 60 s"),
+        () = payment => {}
+        _ = futures_util::future::join_all(load) => {}
+        () = sleep(Duration::from_secs(60)) => panic!("seed {seed}: the file is unpaid after 60 s"),
     }
 }
 
 #[tokio::test(start_paused = true)]
-async fn large_linked_group_is_paid_beside_payments_to_other_payees() {
-    pay_group_under_load(4).await;
-}
-
-// A known failure: each payment to one of its payees preempts the group.
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "the group is unpaid")]
 async fn large_linked_group_is_paid_beside_payments_to_its_payee() {
-    pay_group_under_load(3).await;
+    let rows = (1..=1024).map(|it| format!("0,3,1,INV-{it},id-{it},{}", it < 1024)).join("\n");
+    for seed in 0..10 {
+        pay_under_load(seed, &rows).await;
+    }
 }
 
-// A known failure: a row with a stable reference carries no key for its amount.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "left: Ok(1)")]
+async fn run_of_several_requests_is_paid_beside_payments_to_its_payee() {
+    let rows = (1..=3000).map(|number| format!("0,3,1,INV-{number}")).join("\n");
+    for seed in 0..5 {
+        pay_under_load(seed, &rows).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn row_in_flight_is_stopped_by_a_gateway_row_with_a_date_as_reference() {
     overtake_rows("0,3,5,INV-1", "2027-02-01", "", Err("resemble")).await;
 }

@@ -9,8 +9,8 @@ use std::time::Duration;
 use anyhow::ensure;
 use silverbrook_client::get_unix_time_ms;
 use silverbrook_runs::{
-    ConcurrentPayments, Intent, PaymentFile, RunEnd, RunName, RunOptions, RunResult, finish_run,
-    format_flags, index_run, pay_run,
+    ConcurrentPayments, ControlTotals, Intent, PaymentFile, RowState, RunEnd, RunName, RunOptions,
+    RunResult, finish_run, format_flags, pay_run,
 };
 use silverbrook_types::MemberIndex;
 
@@ -49,10 +49,12 @@ pub struct Arguments {
     /// Pay the other rows although some would be rejected
     #[arg(long)]
     allow_partial: bool,
-    /// Pay the rows that resemble payments outside this run: they are new payments
+    /// Pay the rows that have the payee and the reference or amount of a payment outside this run: they are
+    /// new payments. A paid id is still refused
     #[arg(long)]
     repeat: bool,
-    /// Leave out the rows that resemble a payment with their payee and amount: they are that payment
+    /// Leave out the rows that match a payment. One with its strict id, payee and amount counts as paid, and
+    /// any other is held as `possible_duplicate`
     #[arg(long)]
     skip_paid: bool,
     /// A journal that release 1 wrote for these rows [default: CSV.journal]
@@ -80,8 +82,8 @@ impl Arguments {
     pub async fn run(self) -> anyhow::Result<()> {
         let session = self.ledger.open_session()?;
         let outputs = self.outputs.create_files(self.dry_run)?;
-        let file = self.read_payment_file()?;
-        let options = self.create_options(&file)?;
+        let mut file = self.read_payment_file()?;
+        let options = self.create_options(&mut file)?;
         let first_account = file.rows()[0].transfer.from;
         let signer = session.load_debit_signer(self.member, first_account, self.timeout).await?;
         let context = PaymentContext::open(&session, &signer, self.timeout)?;
@@ -104,11 +106,9 @@ impl Arguments {
             return Ok(());
         }
         // The exit code reports the payment: a failure here would invite a second one.
-        let find_concurrent = async {
-            index_run(&context.ledger, &context.index, &result).await?;
-            ConcurrentPayments::find_for_run(&context.ledger, &context.index, &file, &result).await
-        };
-        let concurrent = find_concurrent.await.inspect_err(warn_of_skipped_check);
+        let concurrent =
+            ConcurrentPayments::find_for_run(&context.ledger, &context.index, &file, &result);
+        let concurrent = concurrent.await.inspect_err(warn_of_skipped_check);
         let mut failures = Vec::new();
         if failure_count > 0 {
             failures.push(self.describe_failure(&context, &result, failure_count).await);
@@ -124,12 +124,11 @@ impl Arguments {
 
     fn read_payment_file(&self) -> Result<PaymentFile, InputError> {
         let (bytes, path) = (read_file(&self.transfers)?, self.transfers.display());
-        let file = PaymentFile::parse(&bytes, self.expect_total).with_input_context(&path)?;
-        file.check_row_count(self.expect_rows, "--expect-rows").with_input_context(&path)?;
-        Ok(file)
+        let totals = ControlTotals { amount: self.expect_total, row_count: self.expect_rows };
+        PaymentFile::parse(&bytes, totals).with_input_context(&path)
     }
 
-    fn create_options(&self, file: &PaymentFile) -> Result<RunOptions, InputError> {
+    fn create_options(&self, file: &mut PaymentFile) -> Result<RunOptions, InputError> {
         let retention_start_ms = self.key_retention_days.map_or(0, |days| {
             let retention = Duration::from_hours(24) * days.into();
             get_unix_time_ms().saturating_sub(retention.as_millis() as u64)
@@ -182,6 +181,13 @@ impl Arguments {
                 return "nothing was paid now, because some rows would be rejected. Correct them and \
                         submit the whole file again, or give --allow-partial to pay the others"
                     .to_owned();
+            }
+            RunEnd::Finished if result.rows.contains(&RowState::Held) => {
+                return format!(
+                    "{failure}. Those with the status possible_duplicate match earlier payments, and \
+                     were not sent. In the file of --rejected, delete the paid ones, correct any \
+                     others, and submit it with --repeat"
+                );
             }
             RunEnd::Finished => {
                 return format!(

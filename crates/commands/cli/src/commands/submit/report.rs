@@ -7,8 +7,8 @@ use itertools::Itertools;
 use serde_json::json;
 use silverbrook_cli_support::output_guard::has_header;
 use silverbrook_runs::{
-    Payer, PaymentFile, PaymentRow, REJECTED_COLUMNS, RowReport, RowState, RunResult, WOULD_APPLY,
-    format_time, list_report_columns,
+    POSSIBLE_DUPLICATE, Payer, PaymentFile, PaymentRow, REJECTED_COLUMNS, RowReport, RowState,
+    RunResult, WOULD_APPLY, format_time, list_report_columns,
 };
 use silverbrook_types::Outcome;
 
@@ -28,7 +28,7 @@ pub struct OutputArguments {
     /// Write each row with its line, status, reason, time and position
     #[arg(long, value_name = "CSV")]
     report: Option<PathBuf>,
-    /// Write the rejected rows with their reasons and their run, ready to correct and submit
+    /// Write the rejected and the held rows with their reasons and their run, ready to correct and submit
     #[arg(long, value_name = "CSV")]
     rejected: Option<PathBuf>,
 }
@@ -150,6 +150,7 @@ impl Report<'_> {
     fn get_status_name(&self, state: RowState) -> &'static str {
         match state {
             RowState::Unsent(outcome) if self.is_dry_run => outcome.as_str(),
+            RowState::Held => POSSIBLE_DUPLICATE,
             state => convert_state(state).as_str(),
         }
     }
@@ -187,7 +188,7 @@ fn convert_state(state: RowState) -> RowStatus {
             };
             RowStatus::Saved { outcome, height: time.height, index, latency_us }
         }
-        RowState::Unsent(_) => RowStatus::Refused,
+        RowState::Unsent(_) | RowState::Held => RowStatus::Refused,
         RowState::Expired => RowStatus::Expired,
         RowState::Unknown => RowStatus::Unknown,
     }

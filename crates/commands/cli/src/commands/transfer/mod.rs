@@ -3,6 +3,7 @@
 mod pending;
 
 use std::fmt::Display;
+use std::io::Write;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -13,11 +14,10 @@ use silverbrook_client::{
     DEFAULT_EXPIRY, ProofFile, RequestSigner, VerifiedClaim, get_unix_time_ms,
 };
 use silverbrook_runs::{
-    CallEnd, CallOptions, ConcurrentPayments, Doubt, Intent, Ledger, RunError, SavedCall,
-    check_keyed_call, compute_call_key, create_call_guard, explain_rejection, finish_call,
-    index_call, pay_call,
+    CallChecker, CallEnd, CallOptions, ClientLedger, ConcurrentPayments, Doubt, Ledger, RunError,
+    SavedCall, Turn, compute_call_key, explain_rejection, format_key_flag, generate_key,
 };
-use silverbrook_submitter::{CallGuard, IdempotencyKey, Resolution, Submission, Submitter};
+use silverbrook_submitter::{IdempotencyKey, Resolution, Submission, Submitter};
 use silverbrook_types::{
     AccountId, Amount, Call, MemberIndex, Operation, Outcome, Reference, SignedRequest, Transfer,
     encode,
@@ -33,8 +33,6 @@ use crate::session::{LedgerArguments, Session};
 use crate::submitter::{
     CommandSubmitter, RetentionArguments, advise_on_expiry, print_payment_result,
 };
-
-const ANY_HOST: &str = "any host";
 
 #[derive(clap::Args)]
 #[command(allow_negative_numbers = true)]
@@ -67,13 +65,14 @@ pub struct SubmissionArguments {
     #[arg(long, value_name = "INDEX")]
     pub member: Option<MemberIndex>,
     /// An idempotency key, as for the gateway. A rerun with it returns the first result, from any host
+    /// [default: a new one, which is printed before the request is sent]
     #[arg(long)]
     key: Option<IdempotencyKey>,
-    /// With a new --key: this is a new payment, although it resembles an earlier one
+    /// With a new --key: this is a new payment, although it matches an earlier one
     #[arg(long, requires = "key")]
     repeat: bool,
-    /// This is a retry: if it resembles an earlier payment, return that one's result
-    #[arg(long, conflicts_with = "repeat")]
+    /// Removed. It is parsed only so that the error names the way out
+    #[arg(long, hide = true)]
     skip_paid: bool,
     /// Save the receipt, which `verify` checks offline
     #[arg(long, value_name = "FILE")]
@@ -110,6 +109,12 @@ impl SubmissionArguments {
         signer: &RequestSigner,
         call: Call,
     ) -> anyhow::Result<()> {
+        if self.skip_paid {
+            let advice = "nothing was paid now: --skip-paid is removed from this command. To retry, \
+                          give the first attempt's --key. Without one, repeat the command as it was: it \
+                          is refused if it may be paid";
+            bail!(InputError(advice.to_owned()));
+        }
         let is_own_receipt = |bytes: &[u8]| {
             self.key.iter().any(|key| ProofFile::holds_call(bytes, key.compute_digest()))
                 && is_receipt_of_member(bytes, session, signer.member())
@@ -120,7 +125,11 @@ impl SubmissionArguments {
         let context = PaymentContext::open(session, signer, self.timeout)?;
         let PaymentContext { ledger, index, .. } = &context;
         let _lock = match self.key {
-            None => context.lock_call(compute_call_key(&call), self.timeout).await?,
+            None => {
+                context
+                    .lock_call(compute_call_key(call.compute_content_digest()), self.timeout)
+                    .await?
+            }
             Some(_) => None,
         };
         let (pending_file, interrupted) =
@@ -129,15 +138,16 @@ impl SubmissionArguments {
         let mut result = json!({
             "status": "unknown", "height": null, "index": null, "member": signer.member(), "request_id": null,
         });
-        let end = match (interrupted.filter(|_| !self.repeat), &self.key) {
-            (Some(saved), _) if self.skip_paid => CallEnd::SavedEarlier(saved),
-            (Some(saved), _) => {
-                return Err(convert_error(Doubt::from_unreported_call(&saved, &call).into()));
-            }
-            (None, Some(key)) => {
-                self.send_with_key(session, signer, &context, key, &call, &mut result).await?
-            }
-            (None, None) => self.send_without_key(&context, &call, &mut result).await?,
+        if let Some(saved) = interrupted.filter(|_| !self.repeat) {
+            return Err(convert_error(Doubt::from_unreported_call(&saved, &call, None).into()));
+        }
+        let options = self.create_options();
+        result["key"] = options.key.as_str().into();
+        let mut checker =
+            CallChecker { ledger, index, call: &call, options: &options, turn: Turn::default() };
+        let end = match self.key {
+            Some(_) => self.send_with_key(session, signer, &mut checker, &mut result).await?,
+            None => self.send_with_new_key(&mut checker, &mut result).await?,
         };
         let failure = match &end {
             CallEnd::Unknown(cause) => Some(cause.clone()),
@@ -155,15 +165,9 @@ impl SubmissionArguments {
         );
 
         // The exit code reports the transfer: a failure below would invite a second payment.
-        let find_concurrent = async {
-            index_call(ledger, index, &call, &end).await?;
-            let has_key = self.key.is_some();
-            ConcurrentPayments::find_for_call(ledger, index, &call, &end, has_key, start_height)
-                .await
-        };
-        let concurrent = find_concurrent.await.inspect_err(warn_of_skipped_check).ok().flatten();
-        let failure =
-            failure.or(concurrent.filter(|_| !self.repeat).map(|found| found.to_string()));
+        let concurrent = ConcurrentPayments::find_for_call(&checker, &end, start_height).await;
+        let concurrent = concurrent.inspect_err(warn_of_skipped_check).ok().flatten();
+        let failure = failure.or(concurrent.map(|found| found.to_string()));
         if let CallEnd::Saved(saved) | CallEnd::SavedEarlier(saved) = &end {
             if let Some(file) = receipt_file
                 && let Err(error) = self.write_receipt(file, &context, saved).await
@@ -172,7 +176,7 @@ impl SubmissionArguments {
             }
             pending_file.into_iter().for_each(PendingFile::remove);
         }
-        if let Err(error) = finish_call(index, &call, &end) {
+        if let Err(error) = checker.finish_call(&end) {
             tracing::warn!("after the result: {error}");
         }
         failure.map_or(Ok(()), |message| Err(anyhow!(message)))
@@ -182,62 +186,70 @@ impl SubmissionArguments {
         &self,
         session: &Session,
         signer: &RequestSigner,
-        PaymentContext { ledger, index, .. }: &PaymentContext,
-        key: &IdempotencyKey,
-        call: &Call,
+        checker: &mut CallChecker<'_, ClientLedger>,
         result: &mut Value,
     ) -> anyhow::Result<CallEnd> {
+        let CallChecker { ledger, call, options: CallOptions { key, .. }, .. } = *checker;
         let config = self.retention.create_config(self.get_expiry());
         let started = CommandSubmitter::start_synchronized(session, signer, config, self.timeout);
         let CommandSubmitter { submitter, .. } = &match started.await? {
             Ok(started) => started,
-            Err(error) => return Ok(advise_retry(error, ANY_HOST)),
+            Err(error) => return Ok(advise_retry(error, key)),
         };
         let deadline = Instant::now() + self.get_expiry();
         loop {
-            let height = submitter.get_status().height;
-            ledger.client().raise_verified_height(height);
-            let similar = check_keyed_call(ledger, index, call, &self.create_intent()).await;
-            let checked_height = (!self.repeat).then_some(height);
-            let guard = create_call_guard(index, call, checked_height, ledger.get_time_ms())
-                .map_err(convert_error)?;
-            let end =
-                self.attempt_keyed_call(submitter, key, call, &guard, similar, result).await?;
+            ledger.client().raise_verified_height(submitter.get_status().height);
+            let guard = match checker.check_call().await {
+                Ok(guard) => guard,
+                Err(error) => {
+                    return self.find_keyed_call(submitter, key, call, error, result).await;
+                }
+            };
+            let submission = Submission::new(key, call.clone()).with_guard(guard.clone());
+            let end = self.send_submission(submitter, key, submission, result).await?;
             if !matches!(end, CallEnd::Expired)
                 || Instant::now() >= deadline
-                || !submitter.has_row_conflict(&guard).await.unwrap_or(false)
+                || !submitter.has_guard_conflict(&guard).await.unwrap_or(false)
             {
                 return Ok(end);
             }
-            tracing::info!("another command has sent this reference; checking the transfer again");
+            checker.turn.record_loss();
+            tracing::info!("another payment was made; checking the transfer again");
         }
     }
 
-    /// `similar` is the result of a check through at least the height of `guard`.
-    async fn attempt_keyed_call(
+    /// For a call whose check has failed with `error`. Only the ledger's record of the key decides before that.
+    async fn find_keyed_call(
         &self,
         submitter: &Submitter,
         key: &IdempotencyKey,
         call: &Call,
-        guard: &CallGuard,
-        similar: Result<Option<SavedCall>, RunError>,
+        error: RunError,
         result: &mut Value,
     ) -> anyhow::Result<CallEnd> {
-        if let Some(similar) = similar.transpose() {
-            // Only the ledger's record of the key decides before a resemblance.
-            let resolution = match submitter.find_attempt(key, Some(call), self.timeout).await {
-                Ok(Some(handle)) => submitter.wait_for_resolution(&handle, self.timeout).await,
-                Ok(None) => return convert_end(similar.map(CallEnd::SavedEarlier), ANY_HOST),
-                Err(error) => return Ok(advise_retry(error, ANY_HOST)),
-            };
-            match resolution {
-                // `submit_request` reports these, and sends nothing.
-                Some(Resolution::Saved(_) | Resolution::Pruned) => {}
-                Some(_) => return convert_end(similar.map(CallEnd::SavedEarlier), ANY_HOST),
-                None => return Ok(advise_retry("an earlier attempt has no result yet", ANY_HOST)),
+        let resolution = match submitter.find_attempt(key, Some(call), self.timeout).await {
+            Ok(Some(handle)) => submitter.wait_for_resolution(&handle, self.timeout).await,
+            Ok(None) => return convert_end(Err(error), key),
+            Err(error) => return Ok(advise_retry(error, key)),
+        };
+        match resolution {
+            // `submit_request` reports these, and sends nothing.
+            Some(Resolution::Saved(_) | Resolution::Pruned) => {
+                let submission = Submission::new(key, call.clone());
+                self.send_submission(submitter, key, submission, result).await
             }
+            Some(_) => convert_end(Err(error), key),
+            None => Ok(advise_retry("an earlier attempt has no result yet", key)),
         }
-        let submission = Submission::new(key, call.clone()).with_guard(guard.clone());
+    }
+
+    async fn send_submission(
+        &self,
+        submitter: &Submitter,
+        key: &IdempotencyKey,
+        submission: Submission,
+        result: &mut Value,
+    ) -> anyhow::Result<CallEnd> {
         let (resolution, request_ids) = submitter.submit_request(submission, self.timeout).await?;
         result["request_id"] = json!(request_ids.first());
         Ok(match resolution {
@@ -258,32 +270,26 @@ impl SubmissionArguments {
                     .to_owned(),
             ),
             Some(Resolution::LimitExceeded { .. }) => unreachable!("the submission has no limit"),
-            None => advise_retry(format!("no result within {:?}", self.timeout), ANY_HOST),
+            None => advise_retry(format!("no result within {:?}", self.timeout), key),
         })
     }
 
-    async fn send_without_key(
+    async fn send_with_new_key(
         &self,
-        PaymentContext { ledger, index, .. }: &PaymentContext,
-        call: &Call,
+        checker: &mut CallChecker<'_, ClientLedger>,
         result: &mut Value,
     ) -> anyhow::Result<CallEnd> {
-        let (expiry, deadline) = (self.get_expiry(), Instant::now() + self.timeout);
-        let options = CallOptions {
-            intent: self.create_intent(),
-            refuses_once: self.refuses_once,
-            expiry,
-            deadline,
-        };
+        let (key, deadline) = (&checker.options.key, Instant::now() + self.timeout);
         let mut last_request = None;
         let log_request = |signed: SignedRequest| {
             result["request_id"] = json!(signed.request.key.id);
             let signed_request = last_request.insert(hex::encode(encode(&signed)));
+            // No log filter may hide the key.
+            _ = writeln!(std::io::stderr(), "to retry this command, add --key={}", key.as_str());
             tracing::info!(%signed_request, "submitting");
         };
-        // All commands that open an account are equal, so only their own host knows a retry.
-        let host = if call.operations == [Operation::OpenAccount] { "this host" } else { ANY_HOST };
-        let end = convert_end(pay_call(ledger, index, call, options, log_request).await, host)?;
+        let end =
+            convert_end(checker.pay_new_key(self.get_expiry(), deadline, log_request).await, key)?;
         if let CallEnd::Unknown(_) = end {
             result["signed_request"] = last_request.into();
         }
@@ -303,13 +309,13 @@ impl SubmissionArguments {
     }
 
     /// A UUIDv7 dates its payment, so older pruned history cannot hold it.
-    fn create_intent(&self) -> Intent {
+    fn create_options(&self) -> CallOptions {
         let key_time_ms = self.key.as_ref().and_then(IdempotencyKey::get_time_ms);
         let created_ms = key_time_ms.filter(|&time_ms| time_ms <= get_unix_time_ms()).unwrap_or(0);
-        Intent {
-            name: self.key.as_ref().and_then(|key| key.as_str().parse().ok()),
+        CallOptions {
+            key: self.key.clone().unwrap_or_else(generate_key),
             is_repeat: self.repeat,
-            skips_paid: self.skip_paid,
+            refuses_once: self.refuses_once,
             earliest_payment_ms: if self.retention.ignore_pruned_keys {
                 u64::MAX
             } else {
@@ -331,16 +337,19 @@ fn is_receipt_of_member(bytes: &[u8], session: &Session, member: MemberIndex) ->
 }
 
 /// If the ledger cannot be read, an earlier attempt may have been applied.
-fn convert_end(end: Result<CallEnd, RunError>, host: &str) -> anyhow::Result<CallEnd> {
+fn convert_end(end: Result<CallEnd, RunError>, key: &IdempotencyKey) -> anyhow::Result<CallEnd> {
     match end {
-        Ok(CallEnd::Unknown(cause)) => Ok(advise_retry(cause, host)),
-        Err(RunError::Client(error)) => Ok(advise_retry(error, host)),
+        Ok(CallEnd::Unknown(cause)) => Ok(advise_retry(cause, key)),
+        Err(RunError::Client(error)) => Ok(advise_retry(error, key)),
         end => end.map_err(convert_error),
     }
 }
 
-fn advise_retry(cause: impl Display, host: &str) -> CallEnd {
-    CallEnd::Unknown(format!("{cause}. Repeat this command, on {host}: it executes at most once"))
+fn advise_retry(cause: impl Display, key: &IdempotencyKey) -> CallEnd {
+    let flag = format_key_flag(key.as_str());
+    CallEnd::Unknown(format!(
+        "{cause}. Repeat this command with {flag}: on every host, it executes at most once"
+    ))
 }
 
 /// Fills `result`, and returns the message for a rejection.

@@ -43,7 +43,9 @@ fn ledger_of_version_3_resumes_and_repeats_no_payment_with_or_without_its_caches
         repeat_keyed_calls(&fixtures);
         for (command, (code, paid_count)) in NAMED_RUNS.iter().zip([(1, 0), (0, 0), (0, 0), (0, 6)])
         {
-            assert_eq!(workspace.expect_json(code, command)["paid_now"], paid_count, "{command}");
+            // The unpaid rows have the payees and amounts of other runs' rows.
+            let command = format!("{} --repeat", command.trim_end_matches(" --repeat"));
+            assert_eq!(workspace.expect_json(code, &command)["paid_now"], paid_count, "{command}");
         }
         if version >= 4 {
             repeat_runs_of_version_4(workspace);
@@ -67,10 +69,16 @@ fn ledger_of_release_2_resumes_and_pays_each_interrupted_command_once() {
     repeat_keyed_calls(&fixtures);
     let retry_command = |code, command: &str| {
         let flags = workspace.expect_advice(command, "retry");
-        workspace.expect_json(code, &format!("{} {flags}", command.trim_end_matches(" --repeat")))
+        // The unpaid rows have the payees and amounts of other runs' rows.
+        workspace.expect_json(
+            code,
+            &format!("{} {flags} --repeat", command.trim_end_matches(" --repeat")),
+        )
     };
-    let pending_height = retry_command(0, PENDING_TRANSFER)["height"].as_u64().unwrap();
-    assert_eq!(pending_height + 1, expected["height"]);
+    let pending_height = expected["height"].as_u64().unwrap() - 1;
+    for _ in 0..2 {
+        workspace.expect_error(2, PENDING_TRANSFER, &format!("at height {pending_height},"));
+    }
     for (command, code, paid_count) in
         [(SUBMIT, 1, 0), (REPEATED_SUBMIT, 0, 0), (HALF_PAID_SUBMIT, 0, 6)]
     {
@@ -92,7 +100,7 @@ fn repeat_keyed_calls(Fixtures { workspace, expected, .. }: &Fixtures) {
 fn repeat_runs_of_version_4(workspace: &Workspace) {
     assert_eq!(workspace.expect_json(0, LINKED_RUN)["paid_now"], 0);
     post_gateway_run(workspace);
-    let rejected = "submit --cluster net --transfers rejected.csv --allow-partial";
+    let rejected = "submit --cluster net --transfers rejected.csv --allow-partial --repeat";
     assert_eq!(workspace.expect_json(1, rejected)["paid_now"], 0);
     workspace
         .expect_json(0, "statement --cluster net --account 3 --timeout 300 --output statement.csv");

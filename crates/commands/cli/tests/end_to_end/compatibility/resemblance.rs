@@ -19,7 +19,7 @@ fn new_key_is_checked_on_a_ledger_of_release_1() {
     let transfer =
         "transfer --cluster net --from 0 --to 1 --amount 650 --reference INV-18 --key new";
     workspace.expect_error(2, transfer, "resembles an earlier payment");
-    assert_eq!(workspace.expect_json(0, &format!("{transfer} --skip-paid"))["saved_earlier"], true);
+    workspace.expect_error(2, &format!("{transfer} --skip-paid"), "give the first attempt's --key");
 }
 
 #[test]
@@ -36,6 +36,6 @@ fn gateway_refuses_a_row_whose_reference_release_1_stored_as_a_number() {
 fn index_of_version_3_gains_the_present_fingerprints() {
     let (_machine, fixtures) = (lock_machine(), Fixtures::copy_version(3));
     let (_devnet, workspace) = (fixtures.resume_ledger(), &fixtures.workspace);
-    workspace.write_file("rows.csv", format!("{HEADER}0,1,20,Za\u{308}h-ler7\n"));
+    workspace.write_file("rows.csv", format!("{HEADER}0,1,21,Zähler 7\n"));
     workspace.expect_error(2, SUBMIT, "for \"Zähler 7\"");
 }

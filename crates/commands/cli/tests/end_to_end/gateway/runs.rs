@@ -174,9 +174,9 @@ fn paid_row_is_paid_again_only_with_repeat() {
         let height = &caller.get_json("/v1/submissions/jan")["height"];
         expect_paid_line("jan-2", &format!("{HEADER}{row}\n"), 2, height);
     }
-    // The last four rows differ from the applied one in the payee or the reference.
+    // The last four rows differ from the applied one in the payee, or in the reference and the amount.
     let unpaid =
-        format!("{HEADER}2,1,60,RE-1\n2,1,100,RE-20\n0,2,100,RE-2\n0,1,1,RE-21\n0,1,100,RE-3\n");
+        format!("{HEADER}2,1,60,RE-1\n2,1,99,RE-20\n0,2,100,RE-2\n0,1,1,RE-21\n0,1,101,RE-3\n");
     assert_eq!(post_run(&caller, "jan-2", "", &unpaid).paid_amount, 361);
     assert_eq!(caller.get_balance(1), 361);
 
@@ -205,23 +205,25 @@ fn paid_row_is_paid_again_only_with_repeat() {
 }
 
 #[test]
-fn rewritten_reference_is_refused_and_an_equal_amount_is_not() {
+fn rewritten_reference_is_refused_and_the_next_invoice_is_not() {
     let (_machine, workspace) = (lock_machine(), Workspace::new());
     workspace.write_file("accounts.csv", ACCOUNTS);
     let _devnet = workspace.start_devnet("--accounts-file accounts.csv");
     let token = add_token(&workspace, "desk --accounts 2");
     let (_process, caller) = start_ready_gateway(&workspace, "a", "--tokens tokens.toml");
-    for (reference, rewritten, next) in [
+    for (amount, (reference, rewritten, next)) in (5..).step_by(2).zip([
         ("INV-17   ", "\"INV-17   \"", "INV-18"),
         ("4711.00", "4711.00", "4712.00"),
         ("0005711", "5711", "0005712"),
         ("2027-02-01", "46419", "2027-02-02"),
-    ] {
-        let transfer = json!({ "from": 0, "to": 1, "amount": "5", "reference": reference });
+    ]) {
+        let transfer =
+            json!({ "from": 0, "to": 1, "amount": amount.to_string(), "reference": reference });
         caller.post_transfers(&format!("before-{next}"), json!({ "transfers": [transfer] }));
-        let [rewritten, file] = [rewritten, next].map(|cell| format!("{HEADER}0,1,5,{cell}\n"));
+        let [rewritten, file] = [(amount, rewritten), (amount + 1, next)]
+            .map(|(amount, cell)| format!("{HEADER}0,1,{amount},{cell}\n"));
         expect_refusal(&caller, next, "", &rewritten, ["invalid_request", "line 2: paid at"]);
-        assert_eq!(post_run(&caller, next, "", &file).paid_amount, 5);
+        assert_eq!(post_run(&caller, next, "", &file).paid_amount, amount + 1);
     }
     // A token learns nothing about the payments from other accounts.
     let desk = Caller { token, ..caller };
@@ -236,16 +238,16 @@ fn row_in_flight_under_several_keys_and_gateways_is_paid_once() {
     let gateways = ["a", "b"].map(|directory| start_ready_gateway(&workspace, directory, ""));
     for round in 1..=5 {
         let send_file = async |index: usize| {
-            let reference =
-                if index < 4 { format!("INV-{round}") } else { format!("A{round}B{index}") };
-            let (key, file) = (format!("{round}-{index}"), format!("{HEADER}0,1,1,{reference}\n"));
+            let amount = 10 * round + index.max(3);
+            let (key, file) =
+                (format!("{round}-{index}"), format!("{HEADER}0,1,{amount},INV-{amount}\n"));
             send_run(&gateways[index % 2].1, &key, "", &file).await
         };
         let results = RUNTIME.block_on(join_all((0..8).map(send_file)));
         let codes = results.iter().filter_map(|result| Some(&result.as_ref().err()?["code"]));
         assert_eq!(codes.collect_vec(), ["invalid_request"; 3]);
     }
-    assert_eq!(gateways.iter().map(|(_, caller)| caller.get_balance(1)).max(), Some(25));
+    assert_eq!(gateways.iter().map(|(_, caller)| caller.get_balance(1)).max(), Some(875));
 }
 
 #[test]
@@ -259,7 +261,8 @@ fn concurrent_runs_finish_after_their_responses_and_pay_each_row_once() {
     // Each part is posted once under each of three keys, of which two share a gateway.
     let post_and_look_up = async |index: usize| {
         let (caller, key) = (&gateways[index % 2].1, format!("key-{index}"));
-        let rows = (0..ROW_COUNT).map(|row| format!("0,1,1,INV-{}X{row}\n", index / 3)).join("");
+        let rows =
+            (0..ROW_COUNT).map(|row| format!("0,1,{0},INV-{0}X{row}\n", index / 3 + 1)).join("");
         let call = caller.create_post("/v1/runs?wait_ms=0", &key, format!("{HEADER}{rows}"));
         // A 503 accepts nothing.
         while call.try_clone().unwrap().send().await.unwrap().status() == 503 {}
@@ -271,7 +274,7 @@ fn concurrent_runs_finish_after_their_responses_and_pay_each_row_once() {
         assert_eq!(codes.collect_vec(), ["unknown_request"; 2]);
     }
     let balance = gateways.iter().map(|(_, caller)| caller.get_balance(1)).max();
-    assert_eq!(balance, Some((PART_COUNT * ROW_COUNT) as u64));
+    assert_eq!(balance, Some(((1..=PART_COUNT).sum::<usize>() * ROW_COUNT) as u64));
 }
 
 #[test]
@@ -293,15 +296,15 @@ fn row_in_flight_in_submit_and_under_a_key_is_paid_once() {
     workspace.write_file("accounts.csv", ACCOUNTS);
     let _devnet = workspace.start_devnet("--accounts-file accounts.csv");
     let (_process, caller) = start_ready_gateway(&workspace, "a", "");
-    for round in 0..20 {
-        let file = format!("{HEADER}0,1,1,INV-{round}\n");
+    for round in 1..=20 {
+        let file = format!("{HEADER}0,1,{round},INV-{round}\n");
         workspace.write_file("rows.csv", &file);
         let mut submit = workspace.start_command("submit --cluster net --transfers rows.csv");
         wait_until("the run is checked", || submit.read_log().contains("paying the run"));
         _ = RUNTIME.block_on(send_run(&caller, &format!("key-{round}"), "", &file));
         submit.wait_for_exit();
     }
-    assert_eq!(workspace.expect_json(0, "balance --cluster net --account 1")["balance"], "20");
+    assert_eq!(workspace.expect_json(0, "balance --cluster net --account 1")["balance"], "210");
 }
 
 #[test]
@@ -382,7 +385,7 @@ fn run_that_another_gateway_pays_during_the_check_is_not_reported_as_rejected() 
         let (from, to) = if round % 2 == 0 { (2, 0) } else { (0, 2) };
         let amount = if round == 0 { 50 } else { 5050 };
         let key = format!("run-{round}");
-        let file = format!("{HEADER}{from},{to},{amount},{key}\n");
+        let file = format!("from,to,amount,reference,id\n{from},{to},{amount},{key},run_{round}\n");
         let repeat_until_paid = async |caller, query| loop {
             let response = send_run(caller, &key, query, &file).await.unwrap();
             assert_eq!(response.rejected_count, 0, "{response:?}");

@@ -12,6 +12,8 @@ use crate::harness::{Devnet, Workspace, lock_machine, wait_until};
 
 const HEADER: &str = "from,to,amount,reference,id\n";
 const TRANSFER: &str = "transfer --from 0 --to 1 --amount 1 --reference";
+/// Each round replaces `#` with its number, so that it matches no earlier round.
+const NUMBERED_TRANSFER: &str = "transfer --from 0 --to 1 --amount # --reference INV-#";
 
 /// Holds the signed request of `command` while `pay_first` runs, and returns its exit code.
 fn overtake_command(
@@ -39,15 +41,16 @@ fn overtake_command(
 fn row_and_keyed_transfer_in_flight_together_are_paid_once() {
     let (_machine, workspace) = (lock_machine(), Workspace::new());
     let devnet = start_devnet(&workspace);
-    let (submit, keyless) = ("submit --transfers rows.csv", &*format!("{TRANSFER} INV-#"));
-    let keyed = &*format!("{TRANSFER} inv# --key key-#");
+    let (submit, keyless) = ("submit --transfers rows.csv", NUMBERED_TRANSFER);
+    let keyed = &*format!("{NUMBERED_TRANSFER} --key key-#");
     let orders = [(submit, keyed), (keyed, submit), (keyless, keyed), (keyed, keyless)];
-    for (number, commands) in (1..).map(|number: u8| number.to_string()).zip(orders) {
-        let [held, first] = <[_; 2]>::from(commands).map(|command| command.replace('#', &number));
-        workspace.write_file("rows.csv", format!("{HEADER}0,1,1,INV-{number},\n"));
+    for (number, commands) in (1..).zip(orders) {
+        let [held, first] =
+            <[_; 2]>::from(commands).map(|command| command.replace('#', &format!("{number}")));
+        workspace.write_file("rows.csv", format!("{HEADER}0,1,{number},INV-{number},\n"));
         let pay_first = || drop(workspace.expect_json(0, &format!("{first} --cluster net")));
         assert_eq!(overtake_command(&workspace, &devnet, &held, pay_first), Some(2), "{held}");
-        assert_eq!(get_payee_balance(&workspace), number);
+        assert_eq!(get_payee_balance(&workspace), (1..=number).sum::<u8>().to_string());
     }
 }
 
@@ -72,9 +75,7 @@ fn row_in_flight_without_its_reference_is_stopped() {
     assert_eq!(overtake_row("", "INV-17 --key first"), Some(2), "the row is paid too");
 }
 
-// Known failure: a keyless transfer carries no key for its amount.
 #[test]
-#[should_panic(expected = "the row is paid too")]
 fn row_in_flight_without_its_reference_is_stopped_by_a_keyless_transfer() {
     assert_eq!(overtake_row("", "INV-17"), Some(2), "the row is paid too");
 }
@@ -84,22 +85,26 @@ fn file_of_any_size_that_a_gateway_pays_stops_only_its_own_rows_in_flight() {
     let (_machine, workspace) = (lock_machine(), Workspace::new());
     let devnet = start_devnet(&workspace);
     let (_process, caller) = start_ready_gateway(&workspace, "a", "");
-    let (submit, keyless) = ("submit --transfers rows.csv", &*format!("{TRANSFER} INV-#"));
-    let cases =
-        [(submit, "INV-#,", 2), (submit, "Fee #,a 00#", 2), (keyless, ",", 2), (submit, "B-#,", 0)];
+    let (submit, keyless) = ("submit --transfers rows.csv", NUMBERED_TRANSFER);
+    let cases = [
+        (submit, "INV-#,", 2),
+        (submit, "Fee #,a_#", 2),
+        (keyless, ",", 2),
+        (submit, "B-#,b_#", 0),
+    ];
     for (number, (row_count, (held, cells, expected))) in
-        [1, 1024].into_iter().cartesian_product(cases).enumerate()
+        (1..).zip([1, 1024].into_iter().cartesian_product(cases))
     {
         let [held, cells] = [held, cells].map(|text| text.replace('#', &number.to_string()));
-        workspace.write_file("rows.csv", format!("{HEADER}0,1,1,{cells}\n"));
-        let others = (1..row_count).map(|row| format!("0,3,1,R{number}x{row},I{number}x{row}\n"));
-        let file = format!("{HEADER}{}0,1,1,INV-{number},A-{number}\n", others.format(""));
+        workspace.write_file("rows.csv", format!("{HEADER}0,1,{number},{cells}\n"));
+        let others = (1..row_count).map(|row| format!("0,3,1,R{number}x{row},I{number}_{row}\n"));
+        let file = format!("{HEADER}{}0,1,{number},INV-{number},A_{number}\n", others.format(""));
         let pay_first = || drop(post_run(&caller, &format!("key-{number}"), "", &file));
         let code = overtake_command(&workspace, &devnet, &held, pay_first);
         assert_eq!(code, Some(expected), "{row_count} rows, {held}, {cells}");
     }
-    assert_eq!(get_payee_balance(&workspace), "10");
-    let file = format!("{HEADER}0,1,7,Reminder,i7 x 1000\n");
+    assert_eq!(get_payee_balance(&workspace), "48");
+    let file = format!("{HEADER}0,1,77,Reminder,i7_1000\n");
     expect_refusal(&caller, "last", "", &file, ["invalid_request", "line 2: paid at height"]);
 }
 

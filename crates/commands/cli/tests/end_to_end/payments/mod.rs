@@ -9,6 +9,7 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Instant;
 
 use serde_json::Value;
+use silverbrook_runs::{ControlTotals, PaymentFile};
 use silverbrook_types::SignedRequest;
 use silverbrook_types::limits::KEY_WINDOW_MS;
 
@@ -151,18 +152,35 @@ fn request_by_id_is_complete_although_its_validator_omits_a_call_or_is_down() {
 }
 
 #[test]
-fn open_account_without_a_key_advises_a_retry_on_its_own_host() {
+fn command_without_a_key_prints_one_under_which_any_host_retries_it() {
     let (_machine, workspace) = (lock_machine(), Workspace::new());
     let devnet = start_devnet(&workspace);
-    write_proxy_profile(&workspace, &devnet, 4, |chunk| !chunk.starts_with(b"POST "));
-    workspace.expect_error(1, "open-account --profile proxy.toml --timeout 2", "on this host");
+    for command in ["open-account", "transfer --from 0 --to 1 --amount 650"] {
+        write_proxy_profile(&workspace, &devnet, 4, |chunk| !chunk.starts_with(b"POST "));
+        let log =
+            workspace.run_command(&format!("{command} --profile proxy.toml --timeout 2")).stderr;
+        let flag = log.split("to retry this command, add ").nth(1).expect(&log).lines().next();
+        let retry = format!("{command} --cluster net --member 0 {}", flag.unwrap());
+        for expected in [false, true] {
+            assert_eq!(workspace.expect_json(0, &retry)["saved_earlier"], expected);
+        }
+    }
+    let first = workspace.expect_json(0, "transfer --cluster net --from 0 --to 1 --amount 7");
+    let retry = format!("--from 0 --to 1 --amount 7 --key {}", first["key"].as_str().unwrap());
+    write_proxy_profile(&workspace, &devnet, 0, |_| true);
+    let second = workspace.expect_json(0, &format!("transfer --profile proxy.toml {retry}"));
+    assert_eq!(
+        (&second["height"], get_payee_balance(&workspace)),
+        (&first["height"], "657".into())
+    );
 }
 
 #[test]
-fn title_with_a_numbered_name_a_date_and_a_total_is_skipped() {
-    for title in ["Run 12;09.01.2027;1700", "Total;;1.700,00"] {
-        let text = format!("{title}\nfrom;to;amount;reference\n0;1;1700;Fee\n");
-        silverbrook_runs::PaymentFile::parse_rows(text.as_bytes(), false, 1).unwrap();
+fn title_with_a_numbered_name_a_date_and_a_total_is_skipped_with_a_control_total() {
+    let text = b"Run 12;09.01.2027;1700\nfrom;to;amount;reference\n0;1;1700;Fee\n";
+    for row_count in [None, Some(1), Some(2)] {
+        let file = PaymentFile::parse(text, ControlTotals { amount: None, row_count });
+        assert_eq!(file.is_ok(), row_count == Some(1));
     }
 }
 

@@ -1,0 +1,44 @@
+# Exact identity, and one payment lock
+
+## Problem
+
+To catch a file that was paid under another name, `submit` interpreted references and ids: code pages, month names, rounding. Every
+fix added a rule, the crate grew to 7,691 lines, and 16 known issues remained. A model-made review then paid `Zaehler 7` after `Zähler 7`,
+`Fee © 17` after `Fee (c) 17`, and a truncated reference. Damage to a text is an open set, so no list of rules ends.
+
+The races had the same cause. Guard keys were derived from contents, so each kind of resemblance needed a key, and one without a key raced.
+
+## Decision
+
+Compare only what damage leaves alone ([the rule](../docs/settlement.md#the-rule)), and let every checked payment take one lock.
+
+| Option | Why not |
+| --- | --- |
+| More rules about texts | No end, as above |
+| Ids alone | Most files have none, and a retry under a new name would be paid |
+| Include the payer in rule 3 | A corrected payer is common. The property test catches this variant |
+| Any id exempts from rule 3 | A spreadsheet rewrites `2027-02`. Caught too |
+| `--skip-paid` counts any match | It reports an unpaid invoice as paid. Caught too |
+| One sequence number per member | Sound, but one command per finality. Stripes let commands run in parallel |
+
+## Choices made while building it
+
+- **Digests first.** `golden.txt` was written by the code of format 4, before any change. A row's key still starts with the digest of its id's ASCII
+  words, although nothing searches by that any more, because a retry finds its paid rows by that key.
+- **Earlier ids.** Formats 3 and 4 did not record an id in lower case. Their key shows an equal text, which is rule 1. Their spelling shows equal letters
+  and numbers, which also joins `FCR+15` and `FCR-15`, so `--repeat` waives that. The spelling is computed without Unicode tables, and so differs from
+  format 4's for a decomposed id. That matters only for a later row of a linked group, which has no key of its own.
+- **A generated key is recognizable.** Its last four bytes are a checksum. Otherwise a retry with `--key` would count as a chosen key, and so be exempt from rule 2.
+  The ledger keeps the key, so a refusal on another host can print it.
+- **A new key reads no key history.** A command without `--key` signs in the lane `keys` directly. It needs no key cache, which only one process can open.
+- **Held rows keep their run.** Their generated id says `held`, and not the checksum that lets an unchanged rejected row skip the comparison. My first
+  sketch reused that checksum, and would have paid the held rows when their file was submitted without a flag.
+- **Reservations end by key.** Releasing the oldest reservation at the next saved request is simpler, but a command that was already in flight would always take it.
+  So the reserver's last request carries the reservation's key.
+- **Check twice.** A run checks the new entries again just before it signs, since planning a large file takes longer than another writer's whole payment.
+- **No checkpoints.** Runs no longer record earlier runs again, because a validator keeps its member's history. The reader stays.
+
+## Evidence
+
+`tests/clerks/invoices.rs` races files, commands and gateways over invoices with known truth, and replaces references by any text. It passes 400 seeds,
+and catches each of eight planted faults by seed 1. Its first failure was the model's: a program and `transfer --key` paid one invoice under two keys, which are two payments.
