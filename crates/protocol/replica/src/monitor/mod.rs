@@ -309,7 +309,8 @@ impl LeaderMonitor {
         // Only votes that were sent earlier can still certify such a proposal.
         let is_proposal_stale =
             self.progress.get_proposal_ms().is_some_and(|proposal_ms| {
-                now.since(proposal_ms.max(self.health.get_interrupted_ms())) > timeouts.silence_ms
+                now.since(proposal_ms.max(self.health.get_interrupted_ms()))
+                    > timeouts.stale_proposal_ms
             }) && observation.proposed_timestamp_ms.is_some_and(|timestamp_ms| {
                 timestamp_ms < self.get_min_timestamp_ms(now, deadlines, observation.ordered_height)
             });

@@ -10,6 +10,8 @@ pub struct ReplacementTuning {
     pub silence_percent: u64,
     /// L3: the time that a batch may wait for its finality, beyond the allowance.
     pub finality_percent: u64,
+    /// L3: the time that a proposal may wait for its QC once it is too old for a vote.
+    pub stale_proposal_percent: u64,
     /// L4: the time that a quorum may take to enter a term.
     pub entry_percent: u64,
     /// L4: a batch is late once it has waited this long for votes, or this long in all.
@@ -50,6 +52,7 @@ impl Default for ReplacementTuning {
         Self {
             silence_percent: 50,
             finality_percent: 300,
+            stale_proposal_percent: 50,
             entry_percent: 150,
             late_votes_percent: 50,
             late_batch_percent: 75,
@@ -78,6 +81,7 @@ pub struct Timeouts {
     pub silence_ms: u64,
     pub proof_ms: u64,
     pub finality_ms: u64,
+    pub stale_proposal_ms: u64,
     pub entry_ms: u64,
     pub certificate_ms: u64,
     pub late_votes_ms: u64,
@@ -105,6 +109,7 @@ impl ReplacementTuning {
             silence_ms: scale(self.silence_percent) + allowance_ms / 4,
             proof_ms: step_ms + allowance_ms,
             finality_ms: scale(self.finality_percent) + allowance_ms + quorum_ms,
+            stale_proposal_ms: scale(self.stale_proposal_percent),
             entry_ms: scale(self.entry_percent).max(quorum_ms),
             certificate_ms: step_ms + allowance_ms.min(timeout_ms),
             late_votes_ms: scale(self.late_votes_percent).max(quorum_ms) + deadlines.load_ms / 4,
