@@ -1,0 +1,48 @@
+# A restart from signed inputs
+
+A model-made review found six known faults of the restart of a halted ledger, with one cause: the commands inferred what had happened from files
+that may be absent, and from clocks. The checks also sat between file and network calls, so only tests with real processes reached them.
+
+## Key changes
+
+A restart with consent brought back every key that the discarded heights had retired, and a member whose admin key they had installed could not approve.
+
+| Option | Verdict |
+| --- | --- |
+| Approvals attach their member's signed changes, which form the first seal after the restart (the review's design) | Two members that install with different sets of approvals would expect different first seals. It also needs a voting rule that no request precedes that seal |
+| The restart lists the resulting keys as actions of the quorum | It would let a quorum install an admin key without the 7 days of notice, and the approvals would vouch for their own keys |
+| The restart holds the members' signed changes, without certificates | A notice and its claim need the seals' timestamps and grouping, so this becomes the next option with a second verifier |
+| The restart holds the discarded certified seals, and readers verify them with the existing code | Chosen. The restart digest covers them, and the quorum's changes, such as a freeze, come with it |
+
+The cost is a second proposal if the proposer lacks a seal, so members send their records ahead. The seals are opaque bytes in the action: a recursive
+Borsh type would let any peer overflow the stack with one change.
+
+Wrong guess: that admissions could be kept as well. The state root commits to the number of members, and only a proved batch changes that. Dropping the admitted
+members while keeping later removals could leave one faulty member as the whole quorum, so such a chain is kept only as far as a quorum remains.
+
+A seal on a branch that an earlier restart has discarded cannot be appended. For it, the restart revokes each transfer key that the branch has retired.
+
+## Later members
+
+[The list of approved admissions](bugs/restart-omits-later-member.md) was evidence by presence: a missing file looked like a ledger that nobody had joined. That entry shows that
+no file can tell the two apart, and rejects asking in every such restart as routine. A declaration differs from a consent, because the members state a fact that the
+command checks. It lists indexes and not a count, which would miss one member that joined while another left. It is not needed with `f` + 1 intact approvers,
+so each approval signs whether its record is intact.
+
+## Replacement keys and replaced hosts
+
+A key file carried its host's clock, from which `propose` guessed whether a later change had voided it. Three tests showed wrong guesses. The proof of possession
+now covers the digest of one draft, so readers of the chain enforce it too. The same comparison of two clocks decided whether a proposal was older than
+`init --recover`. Such a host now needs `--first-approval`, unless it has rejoined since or the restart installs a key that it has generated.
+
+## Archives
+
+The validator created `archive_dir`, so an unmounted volume looked like one without archives. Recording the archives' existence in `data_dir` fails in the very
+disaster that loses `data_dir`. Only a marker on the volume itself, which no automatic step creates, tells them apart.
+
+`history import` proves later heights only with a flag. After an ordinary restore, peers supply those heights with their proofs, and proving a day of them would take hours.
+
+## The model check
+
+`model_check/recovery` builds chains with real keys, loses disks twice, and lets the adversary choose the proposer, its inputs and the approvers. It calls
+`create_draft`, `decide_approval` and `decide_installation`, and checks the resulting chain against the ground truth. Three planted bugs are tests.
