@@ -1,6 +1,7 @@
 //! `history verify` and a repair on the history that the first release wrote.
 
 use std::fs;
+use std::path::PathBuf;
 
 use serde_json::{Value, json};
 use silverbrook_storage::{Options, StorageError};
@@ -118,6 +119,30 @@ fn peers_sync_from_a_validator_that_lost_the_batch_of_its_aggregate() {
         workspace.run_command(&short_read).code == 0
     });
     assert_eq!(workspace.expect_json(0, &peer_read)["balance"], expected);
+}
+
+#[test]
+fn ledger_is_restarted_below_a_lost_batch_that_the_aggregate_cannot_pass() {
+    let (_machine, Fixtures { workspace, genesis_root, .. }) = (lock_machine(), Fixtures::copy());
+    let devnet = workspace.start_devnet("--accounts-file accounts.csv");
+    let transfer = format!("transfer {CLUSTER} --from 0 --to 1 --amount 1");
+    workspace.expect_json(0, &transfer);
+    // With that snapshot, validator 0 itself starts without batch 2.
+    wait_until("validator 0 has a snapshot above the fixture's heights", || {
+        let files = workspace.get_path("net/validator-0/data/snapshots").read_dir().unwrap();
+        let get_height = |path: PathBuf| path.file_stem()?.to_str()?.parse::<u64>().ok();
+        files.flatten().any(|file| get_height(file.path()) > Some(3))
+    });
+    devnet.kill_validators(&[0, 1, 2, 3]);
+    (1..4).for_each(|index| fs::remove_dir_all(devnet.get_field(index, "data_dir")).unwrap());
+    fs::remove_file(workspace.get_path("net/validator-0/data/aggregate")).unwrap();
+    damage_batch(&devnet, 0, 2);
+
+    install_restart_with_options(&workspace, " --discard-through 100");
+    let _validators = [0, 1, 2, 3].map(|index| devnet.start_validator(&workspace, index, &[]));
+    let options = format!("--genesis-root {genesis_root} --url {}", devnet.get_field(1, "api_url"));
+    workspace.expect_json(0, &format!("audit {options} --min-height 2 --timeout 300"));
+    workspace.expect_json(0, &format!("{transfer} --key restarted"));
 }
 
 #[test]
