@@ -54,3 +54,21 @@ The noise exceeds any difference in payments.
 
 A look-up used to wait for the end of the lane's one-second poll. A task that waits for a height now ends that poll.
 Wrong guess: that payments of 0.95 s showed another such wait. On 6 cores, `devnet` chooses a batch interval of 1.28 s.
+
+## Refusals on the ledger
+
+**Problem.** The design above made a 403 final by remembering each name's earlier limits for 130 s, in `permissions.json` and in comments of the tokens
+file, and by a barrier after a time repair. A request that was signed under limits which a gateway had never read still executed after its 403. The
+earlier objection, that a request needs an operation and a refused key must stay usable, is met by a placeholder and by filing the refusal under another digest.
+
+| Question | Chosen | Rejected |
+| --- | --- | --- |
+| Where does the cache keep a refusal? | Under a digest derived from the key, so every look-up, daily sum and owner check ignores it by construction | A flag in the key's record: each reader would need the case, and a refusal could replace a payment. Memory only: a crash would resume an abandoned call |
+| Which attempts does it end? | All of its key that were accepted below its height | Only those with its owner and contents: one record per key cannot hold two owners' refusals, and the others must sign again anyway |
+| What does an abandoned attempt answer? | 503 `request_expired` | 403: a lagging gateway would repeat an old refusal, although a third may have accepted the key since |
+| May a refusal reuse another gateway's? | No, it needs one of its own requests, for the same reason | |
+| Beyond the rate limit | 503 at admission | Waiting for a token: the waiting calls of a read-only token would fill the send window |
+
+Deleted: the history of permissions, its record in the tokens file, the barrier, and the rule for a day's last 2 minutes.
+What remains is a copy that arrives after the refusal at a gateway with wider limits. It cannot be told from a retry after a raised limit, which must pay.
+The limit on gateways with different tokens files, above, now applies only to such a copy.

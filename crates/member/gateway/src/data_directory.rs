@@ -13,7 +13,7 @@ use silverbrook_types::limits::FORMAT_VERSION;
 use silverbrook_types::{FormatVersion, GenesisDescriptor, MemberIndex};
 
 use crate::GatewayError;
-use crate::release1::Release1Store;
+use crate::compatibility::Release1Store;
 
 /// A text file with the format version, ledger and member. It is read before a database is opened,
 /// so that no release modifies the data of a later one.

@@ -6,22 +6,17 @@
 
 use std::time::Duration;
 
-use jiff::Timestamp;
 use silverbrook_api::{Cursor, ErrorCode, Problem};
 use silverbrook_client::ProofFile;
 use silverbrook_submitter::{CallGuard, CallHandle, CallRecord, IdempotencyKey, Resolution};
-use silverbrook_types::{Amount, Call};
-use tokio::time::{Instant, sleep, timeout_at};
+use silverbrook_types::{Call, Height};
+use tokio::time::{Instant, timeout_at};
 
+use crate::GatewayError;
+use crate::compatibility::{Location, Release1Store};
 use crate::reads::{MIN_READ_TIMEOUT, READ_TIMEOUT, describe_client_error};
-use crate::release1::{Location, Release1Store};
 use crate::state::GatewayState;
-use crate::time_repair::find_repaired_height;
 use crate::tokens::Token;
-use crate::{GatewayError, RETRY_AFTER_MS};
-
-/// The time between two look-ups of a refused call that another gateway may still pay.
-const REFUSAL_RETRY_DELAY: Duration = Duration::from_secs(1);
 
 type Result<T, E = GatewayError> = std::result::Result<T, E>;
 
@@ -31,12 +26,21 @@ pub enum KeyStatus {
     Resolved(Resolution),
 }
 
+#[derive(Clone, Copy)]
+enum Intent {
+    Pay,
+    /// The token's limits exclude the call.
+    Refuse,
+}
+
 /// One HTTP call's use of a key.
 pub struct KeyAccess<'a> {
     gateway: &'a GatewayState,
     token: &'a Token,
     key: &'a IdempotencyKey,
     deadline: Instant,
+    /// The height of the key cache when the gateway accepted the HTTP call. A later refusal ends it.
+    pub accepted_height: Height,
     /// For each submission.
     pub guard: CallGuard,
     /// Set for an open run's own access, whose look-ups must not wait for that run.
@@ -55,48 +59,27 @@ impl<'a> KeyAccess<'a> {
             token,
             key,
             deadline: Instant::now() + timeout,
+            accepted_height: gateway.submitter.get_status().height,
             guard: CallGuard::default(),
             is_open_run: false,
         }
     }
 
-    /// A refusal is final: no gateway has a request for `call` that can still execute.
+    /// A refusal is final: the ledger has it, so no request that a gateway has signed for the key can execute.
     pub async fn submit_call(&self, call: Call) -> Result<KeyStatus, Problem> {
-        let GatewayState { client, history, repair_barrier, tokens, .. } = self.gateway;
-        loop {
-            let (start, passed_height) = (Timestamp::now(), repair_barrier.get_passed_height());
-            let result = self.attempt_call(&call).await;
-            let spent = match result {
-                Ok(KeyStatus::Resolved(Resolution::LimitExceeded { spent, .. })) => spent,
-                Err(Problem { code: ErrorCode::Forbidden | ErrorCode::LimitExceeded, .. }) => {
-                    Amount(0)
+        // The rare cases are boxed, because every call would otherwise hold their large futures.
+        match self.token.check_call(&call) {
+            Ok(()) => self.attempt_call(&call, Intent::Pay).await,
+            Err(problem) if problem.code == ErrorCode::Malformed => {
+                match Box::pin(self.find_status(&call)).await? {
+                    KeyStatus::Unused | KeyStatus::Resolved(Resolution::Expired) => Err(problem),
+                    status => Ok(status),
                 }
-                _ => return result,
-            };
-            let (name, repaired_height) = (&self.token.name, find_repaired_height(client));
-            let report_pending = |cause| {
-                let detail = format!(
-                    "the limits of token {name} now exclude this call, so nothing is sent, but an \
-                     attempt {cause}; repeat it with the same key"
-                );
-                Problem::new(ErrorCode::ResultPending, detail).with_retry_after(RETRY_AFTER_MS)
-            };
-            if passed_height < repaired_height {
-                let wait = repair_barrier.wait_until_passed(client, history, repaired_height);
-                let deadline = self.deadline.max(Instant::now() + MIN_READ_TIMEOUT);
-                timeout_at(deadline, Box::pin(wait)).await.map_err(|_| {
-                    report_pending("from before the repair of the ledger's time may still execute")
-                })?;
-                continue;
-            } else if !tokens.history.read().may_execute_after(start, name, &call.operations, spent)
-            {
-                return result;
-            } else if self.get_timeout() < REFUSAL_RETRY_DELAY {
-                return Err(report_pending(
-                    "under its earlier limits may execute for about 2 minutes after their change",
-                ));
             }
-            sleep(REFUSAL_RETRY_DELAY).await;
+            Err(problem) => match Box::pin(self.attempt_call(&call, Intent::Refuse)).await? {
+                KeyStatus::Resolved(Resolution::Refused) => Err(problem),
+                status => Ok(status),
+            },
         }
     }
 
@@ -104,20 +87,13 @@ impl<'a> KeyAccess<'a> {
         self.find_use(None).await
     }
 
-    // The rare cases are boxed, because every call would otherwise hold their large futures.
-    async fn attempt_call(&self, call: &Call) -> Result<KeyStatus, Problem> {
-        if let Err(refusal) = self.token.check_call(call) {
-            return match Box::pin(self.find_status(call)).await? {
-                KeyStatus::Unused | KeyStatus::Resolved(Resolution::Expired) => Err(refusal),
-                status => Ok(status),
-            };
-        }
+    async fn attempt_call(&self, call: &Call, intent: Intent) -> Result<KeyStatus, Problem> {
         if (self.find_release1_call()?.is_some() || self.is_below_horizon())
             && let Some(status) = Box::pin(self.repeat_release1_call(call)).await?
         {
             return Ok(status);
         }
-        let status = self.send_call(self.key, call.clone()).await?;
+        let status = self.send_call(self.key, call.clone(), intent).await?;
         let KeyStatus::Resolved(Resolution::Saved(record) | Resolution::Conflict(record)) = &status
         else {
             return Ok(status);
@@ -133,7 +109,7 @@ impl<'a> KeyAccess<'a> {
                 return Ok(shared_status);
             }
         }
-        Ok(self.send_call(&self.key.with_namespace(self.token.owner), call.clone()).await?)
+        Ok(self.send_call(&self.key.with_namespace(self.token.owner), call.clone(), intent).await?)
     }
 
     /// `call` is what the token submits, or `None` in a look-up.
@@ -162,12 +138,20 @@ impl<'a> KeyAccess<'a> {
         if is_foreign || may_be_pruned {
             let own = self.find_key(&self.key.with_namespace(self.token.owner), call).await?;
             // A read-only token reads the same transfers in statements.
-            let may_see_first = !is_foreign
-                || record.is_some_and(|record| self.is_shared(record))
-                || (self.token.is_read_only() && call.is_none());
+            let is_reader = self.token.is_read_only() && call.is_none();
+            let may_see_first =
+                !is_foreign || record.is_some_and(|record| self.is_shared(record)) || is_reader;
             let is_expired = matches!(own, KeyStatus::Resolved(Resolution::Expired));
             if !may_see_first || own.is_in_use() || (is_expired && !is_foreign) {
                 return Ok(own);
+            }
+            // The preview had one key space, so this may be the token's own payment, or another's.
+            if let KeyStatus::Resolved(Resolution::Saved(record)) = &first
+                && is_foreign
+                && !is_reader
+                && !self.key.is_uuid()
+            {
+                return Ok(KeyStatus::Resolved(Resolution::Conflict(record.clone())));
             }
         }
         // A submission gets only the result of the very transfers that it names.
@@ -275,10 +259,22 @@ impl<'a> KeyAccess<'a> {
         )
     }
 
-    async fn send_call(&self, key: &IdempotencyKey, call: Call) -> Result<KeyStatus> {
-        let submission = self.token.create_submission(key, call).with_guard(self.guard.clone());
-        let handle = self.gateway.submitter.submit_call(submission)?;
-        Ok(self.wait_for_status(&handle).await)
+    async fn send_call(
+        &self,
+        key: &IdempotencyKey,
+        call: Call,
+        intent: Intent,
+    ) -> Result<KeyStatus> {
+        let submission = (self.token.create_submission(key, call))
+            .with_guard(self.guard.clone())
+            .with_accepted_height(self.accepted_height);
+        let submitter = &self.gateway.submitter;
+        Ok(match intent {
+            Intent::Pay => self.wait_for_status(&submitter.submit_call(submission)?).await,
+            Intent::Refuse => {
+                Box::pin(submitter.refuse_call(submission, self.get_timeout())).await?.into()
+            }
+        })
     }
 
     async fn wait_for_status(&self, handle: &CallHandle) -> KeyStatus {
@@ -300,7 +296,7 @@ impl<'a> KeyAccess<'a> {
         self.key.get_time_ms().is_some_and(|time_ms| time_ms < self.gateway.horizon_ms)
     }
 
-    /// Whether another owner's `record` of the key is one payment for all tokens.
+    /// Whether another owner's `record` of the key excludes a payment in this token's namespace.
     fn is_shared(&self, record: &CallRecord) -> bool {
         self.key.is_uuid() || self.gateway.submitter.may_predate_namespaces(record)
     }

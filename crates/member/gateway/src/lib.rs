@@ -7,6 +7,7 @@
 
 mod bodies;
 mod call_log;
+mod compatibility;
 mod data_directory;
 mod height_floor;
 mod keys;
@@ -16,15 +17,11 @@ mod monitoring;
 mod open_calls;
 mod open_runs;
 mod paid_rows;
-mod permission_history;
 mod reads;
-mod release1;
-mod release1_journals;
 mod runs;
 mod server;
 mod startup;
 mod state;
-mod time_repair;
 mod tls;
 mod token_file;
 mod tokens;

@@ -91,6 +91,8 @@ struct Run {
     query: RunQuery,
     file: Arc<PaymentFile>,
     call: Call,
+    /// See [`KeyAccess::accepted_height`].
+    accepted_height: Height,
     payees: Mutex<PayeeCache>,
     turn: parking_lot::Mutex<Turn>,
     _reservation: Arc<Reservation>,
@@ -124,6 +126,7 @@ pub async fn submit_run(
     }
     let start = Instant::now();
     let run = Arc::new(Run {
+        accepted_height: gateway.submitter.get_status().height,
         gateway,
         caller,
         query,
@@ -236,7 +239,10 @@ impl Run {
     }
 
     fn create_access(&self, timeout: Duration) -> KeyAccess<'_> {
-        KeyAccess::new(&self.gateway, &self.caller.token, &self.caller.key, timeout)
+        let mut access =
+            KeyAccess::new(&self.gateway, &self.caller.token, &self.caller.key, timeout);
+        access.accepted_height = self.accepted_height;
+        access
     }
 
     fn convert_status(&self, status: KeyStatus) -> Result<RunOutcomes> {

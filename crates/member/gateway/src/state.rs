@@ -12,16 +12,14 @@ use tokio::task::block_in_place;
 use tokio::time::sleep;
 
 use crate::call_log::CallLog;
+use crate::compatibility::{KnownTokens, Release1Store};
 use crate::data_directory::{DataDirectory, PERMISSIONS_FILE};
 use crate::late_results::{LateResults, log_result_later};
 use crate::monitoring::Metrics;
 use crate::open_calls::MemoryBudget;
 use crate::open_runs::OpenRuns;
 use crate::paid_rows::PaidRowFinder;
-use crate::permission_history::HistoryFile;
 use crate::reads::{AccountListCache, READ_TIMEOUT};
-use crate::release1::Release1Store;
-use crate::time_repair::RepairBarrier;
 use crate::tls::CertificateLoader;
 use crate::tokens::TokenTable;
 use crate::writes::parse_path_key;
@@ -47,7 +45,6 @@ pub struct GatewayState {
     pub member: MemberIndex,
     pub submitter: Submitter,
     pub tokens: Arc<TokenTable>,
-    pub repair_barrier: RepairBarrier,
     pub memory_budget: Arc<MemoryBudget>,
     pub late_results: LateResults,
     pub call_log: Option<CallLog>,
@@ -59,13 +56,17 @@ pub struct GatewayState {
 
 impl GatewayState {
     pub fn open(config: &GatewayConfig, client: Client, signer: RequestSigner) -> Result<Gateway> {
-        let (path, history_file) =
-            (config.named_tokens_file.clone(), HistoryFile(config.data_dir.join(PERMISSIONS_FILE)));
-        let tokens = Arc::new(TokenTable::new(config.token.as_deref(), path, history_file)?);
+        let known_tokens = KnownTokens::read(config.data_dir.join(PERMISSIONS_FILE));
+        let tokens = Arc::new(TokenTable::new(
+            config.token.as_deref(),
+            config.named_tokens_file.clone(),
+            known_tokens,
+        )?);
         let member = signer.member();
         let DataDirectory { cache, release1_store, horizon_ms } =
             DataDirectory::open(&config.data_dir, client.genesis(), member, config.is_first_start)?;
-        tokens.store_history();
+        // It stores the known tokens, which needs the lock on the data directory.
+        tokens.reload_file();
         let call_log = config.call_log_file.clone().map(CallLog::open).transpose()?;
         let release1_store = release1_store.map(Arc::new);
         let hooks = SubmitterHooks {
@@ -79,7 +80,6 @@ impl GatewayState {
         let gateway = Arc::new(Self {
             call_log,
             submitter,
-            repair_barrier: RepairBarrier::default(),
             memory_budget: Arc::default(),
             late_results: LateResults::default(),
             metrics: Metrics::new(),

@@ -1,7 +1,7 @@
 //! The file of named tokens.
 //!
 //! An absent limit means none, so a file that was cut short must not be accepted. Its first line
-//! announces its last one. Both are comments, which earlier releases accept.
+//! announces its last one.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::os::unix::fs::MetadataExt;
@@ -16,11 +16,6 @@ use crate::GatewayError;
 
 const START_LINE: &str = "# Gateway tokens. This file is incomplete without its closing comment.";
 const END_LINE: &str = "# End of the gateway tokens.";
-/// Starts the comment with `recorded_limits`. They are hexadecimal JSON, so that replacing an amount
-/// throughout the file leaves them unchanged.
-const RECORD_LABEL: &str = "# Limits so far, for gateways that start after a change: ";
-/// The record keeps this many limits that are no longer in force.
-const MAX_SUPERSEDED_LIMITS: usize = 64;
 
 pub(crate) type NamedPermissions = BTreeMap<String, Permissions>;
 
@@ -34,21 +29,6 @@ pub struct TokenFile {
     /// False for a file that an earlier release wrote.
     #[serde(skip)]
     has_end_line: bool,
-    /// Oldest first.
-    #[serde(skip)]
-    pub(crate) recorded_limits: Vec<RecordedLimits>,
-    /// `tokens` before any change.
-    #[serde(skip)]
-    parsed_tokens: NamedPermissions,
-}
-
-/// Limits that a `token` command found or set.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub(crate) struct RecordedLimits {
-    pub name: String,
-    pub limits: Permissions,
-    /// Of the last such command. It tells a gateway that limits which it knows were in force again.
-    time: Timestamp,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -104,20 +84,7 @@ impl TokenFile {
     }
 
     pub fn format_text(&self) -> Result<String, toml::ser::Error> {
-        let limits = self.extend_record();
-        let record = hex::encode(serde_json::to_vec(&limits).expect("the limits hold no map"));
-        let tokens = toml::to_string(self)?;
-        Ok(format!("{START_LINE}\n{tokens}\n{RECORD_LABEL}{record}\n{END_LINE}\n"))
-    }
-
-    fn extend_record(&self) -> Vec<RecordedLimits> {
-        let (mut record, time) = (self.recorded_limits.clone(), Timestamp::now());
-        for (name, permissions) in self.parsed_tokens.iter().chain(&self.tokens) {
-            let limits = permissions.extract_limits();
-            record.retain(|entry| (&entry.name, &entry.limits) != (name, &limits));
-            record.push(RecordedLimits { name: name.clone(), limits, time });
-        }
-        record.split_off(record.len().saturating_sub(self.tokens.len() + MAX_SUPERSEDED_LIMITS))
+        Ok(format!("{START_LINE}\n{}\n{END_LINE}\n", toml::to_string(self)?))
     }
 
     /// A file of an earlier release does not show whether it is complete, so it may not remove a limit
@@ -144,24 +111,13 @@ impl TokenFile {
         if text.is_empty() || (text.contains(START_LINE) && !has_end_line) {
             return Err(format!("it is cut short before the line `{END_LINE}`; copy it again"));
         }
-        let file: Self = silverbrook_key_file::parse_toml(bytes)?;
-        let record = text.lines().find_map(|line| {
-            serde_json::from_slice(&hex::decode(line.strip_prefix(RECORD_LABEL)?.trim()).ok()?).ok()
-        });
-        let (recorded_limits, parsed_tokens) = (record.unwrap_or_default(), file.tokens.clone());
-        Ok(Self { has_end_line, recorded_limits, parsed_tokens, ..file })
+        Ok(Self { has_end_line, ..silverbrook_key_file::parse_toml(bytes)? })
     }
 }
 
 impl Permissions {
     pub fn iterate_replaced_tokens(&self) -> impl Iterator<Item = ReplacedToken> {
         self.replaced_earlier.iter().copied().chain(self.replaced)
-    }
-
-    /// Without the digests and expiries, which a renewal changes.
-    pub(crate) fn extract_limits(&self) -> Self {
-        let Self { read_only, accounts, max_call_amount, max_daily_amount, .. } = self.clone();
-        Self { read_only, accounts, max_call_amount, max_daily_amount, ..Self::default() }
     }
 
     pub(crate) fn has_account(&self, account: AccountId) -> bool {

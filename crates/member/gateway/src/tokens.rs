@@ -1,7 +1,6 @@
 //! Bearer tokens, and what each may do.
 
 use std::collections::{BTreeSet, HashMap};
-use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -10,7 +9,7 @@ use axum::http::Method;
 use axum::{Extension, Json};
 use itertools::Itertools;
 use jiff::Timestamp;
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use serde::Serialize;
 use silverbrook_api::server::{ProblemResponse, Query};
 use silverbrook_api::{EmptyQuery, ErrorCode, Problem};
@@ -19,7 +18,7 @@ use silverbrook_types::{AccountId, Amount, Call, Digest, Operation};
 use utoipa::ToSchema;
 
 use crate::GatewayError;
-use crate::permission_history::{HistoryFile, PermissionHistory};
+use crate::compatibility::KnownTokens;
 use crate::reads::READ_TIMEOUT;
 use crate::state::Gateway;
 use crate::token_file::{
@@ -42,8 +41,7 @@ pub(crate) struct TokenTable {
     /// `None` while the file is invalid. A look-up's duration depends on a digest, and so says
     /// nothing about a token.
     named: RwLock<Option<HashMap<Digest, Arc<Token>>>>,
-    pub history: RwLock<PermissionHistory>,
-    history_file: HistoryFile,
+    known: Mutex<KnownTokens>,
 }
 
 /// A limit that the token lacks is null.
@@ -95,25 +93,16 @@ impl TokenTable {
     pub fn new(
         unrestricted: Option<&str>,
         path: Option<PathBuf>,
-        history_file: HistoryFile,
+        known: KnownTokens,
     ) -> Result<Self, GatewayError> {
         let unrestricted = unrestricted.map(compute_token_digest).map(|digest| {
             Token::new(UNRESTRICTED_NAME, Permissions { digest, ..Permissions::default() })
         });
-        let mut history = history_file.read_history();
-        let file = read_token_file(path.as_deref(), &history)?;
-        history.record_file(&file, read_change_time(path.as_deref()));
-        let named = create_named_tokens(file.tokens);
+        let named = create_named_tokens(read_token_file(path.as_deref(), &known)?.tokens);
         for token in named.values().filter(|token| token.permissions.expires.is_none()) {
             tracing::warn!("token {} never expires; run `silverbrook token renew`", token.name);
         }
-        let (named, history) = (RwLock::new(Some(named)), RwLock::new(history));
-        Ok(Self { unrestricted, path, named, history, history_file })
-    }
-
-    /// Call it once this process has locked the data directory.
-    pub fn store_history(&self) {
-        self.history_file.write_history(&self.history.read());
+        Ok(Self { unrestricted, path, named: RwLock::new(Some(named)), known: Mutex::new(known) })
     }
 
     pub fn authenticate_token(&self, token: Option<&str>) -> Result<Arc<Token>, Problem> {
@@ -177,16 +166,11 @@ impl TokenTable {
 
     /// A file that cannot be read admits no named token, since the edit may have been a revocation.
     pub fn reload_file(&self) {
-        let previous = self.history.read().clone();
-        let file = read_token_file(self.path.as_deref(), &previous);
-        if let Ok(file) = &file {
-            // First, so that no call is refused under its permissions without the superseded ones.
-            self.history.write().record_file(file, Timestamp::now());
-        }
-        self.replace_tokens(file.map(|file| create_named_tokens(file.tokens)));
-        if *self.history.read() != previous {
-            self.store_history();
-        }
+        let mut known = self.known.lock();
+        let tokens = read_token_file(self.path.as_deref(), &known).map(|file| file.tokens);
+        let valid = tokens.as_ref().ok().cloned();
+        self.replace_tokens(tokens.map(create_named_tokens));
+        valid.iter().for_each(|tokens| known.replace_tokens(tokens));
     }
 
     fn replace_tokens(&self, tokens: Result<HashMap<Digest, Arc<Token>>, GatewayError>) {
@@ -224,21 +208,12 @@ impl CallPolicy for TokenTable {
     }
 }
 
-fn read_token_file(
-    path: Option<&Path>,
-    history: &PermissionHistory,
-) -> Result<TokenFile, GatewayError> {
+fn read_token_file(path: Option<&Path>, known: &KnownTokens) -> Result<TokenFile, GatewayError> {
     let Some(path) = path else { return Ok(TokenFile::default()) };
     let file = TokenFile::read(path)?;
-    file.check_limits_kept(&history.current)
+    file.check_limits_kept(&known.tokens)
         .map_err(|detail| GatewayError::TokenFile(path.to_owned(), detail))?;
     Ok(file)
-}
-
-/// Unlike the modification time, a copy cannot preserve it.
-fn read_change_time(path: Option<&Path>) -> Timestamp {
-    let time = path.and_then(|path| Timestamp::from_second(path.metadata().ok()?.ctime()).ok());
-    time.unwrap_or(Timestamp::MAX).min(Timestamp::now())
 }
 
 fn create_named_tokens(named_permissions: NamedPermissions) -> HashMap<Digest, Arc<Token>> {

@@ -10,10 +10,11 @@ use axum::http::request::Parts;
 use axum::{Extension, Json};
 use silverbrook_api::server::{Path, ProblemResponse, Query};
 use silverbrook_api::{ErrorCode, Problem, WaitQuery, convert_wait};
-use silverbrook_submitter::{CallRecord, IdempotencyKey, Resolution};
+use silverbrook_submitter::{CallRecord, IdempotencyKey, Resolution, UnsentReason};
 use silverbrook_types::{Call, Operation};
 use utoipa::{IntoParams, ToSchema};
 
+use crate::RETRY_AFTER_MS;
 use crate::bodies::{EmptyBody, SavedSubmission, TransferList};
 use crate::call_log::{CallEvent, CallLog};
 use crate::keys::{KeyAccess, KeyStatus};
@@ -211,10 +212,21 @@ pub fn convert_status(gateway: &Gateway, status: KeyStatus) -> Result<Arc<CallRe
                 "this gateway's attempt ended without executing; post it again with the same key";
             Problem::new(ErrorCode::RequestExpired, detail).with_retry_after(0)
         }
+        KeyStatus::Resolved(Resolution::Refused) => {
+            let detail = "a gateway has refused this key with 403 meanwhile, so this attempt never \
+                executes; posting it again is a new call";
+            Problem::new(ErrorCode::RequestExpired, detail).with_retry_after(0)
+        }
+        KeyStatus::Resolved(Resolution::Unsent(reason)) => match reason {
+            UnsentReason::Backslash => Problem::new(ErrorCode::Malformed, reason),
+            UnsentReason::TooManyRefusals => {
+                Problem::new(ErrorCode::Overloaded, reason).with_retry_after(RETRY_AFTER_MS)
+            }
+        },
         KeyStatus::Resolved(Resolution::Conflict(record)) => {
             let detail = format!(
-                "this Idempotency-Key was saved at height {} with another body; look it up before \
-                 you pay under a new key",
+                "this Idempotency-Key was saved at height {} with another body, or by another token \
+                 under the preview of release 2; look it up before you pay under a new key",
                 record.height
             );
             Problem::new(ErrorCode::RequestConflict, detail)

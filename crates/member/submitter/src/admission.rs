@@ -12,10 +12,10 @@ use crate::cache::{AcceptedCall, LaneCursor};
 use crate::pending::{CallState, PendingCall};
 use crate::{
     Budget, CallGuard, CallHandle, Resolution, Result, State, Submission, SubmitterError,
-    sum_amounts,
+    UnsentReason, sum_amounts,
 };
 
-const MIN_CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(2);
+pub(crate) const MIN_CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(2);
 
 impl State {
     /// Passes a call that needs a request to `send_call`.
@@ -54,12 +54,13 @@ impl State {
         submission.earlier_expiry_ms =
             earlier.as_ref().map_or(0, AcceptedCall::get_latest_expiry_ms);
         let accepted_ms = earlier.map(|call| call.accepted_ms);
+        let view = *self.view.borrow();
+        submission.extension.accepted_height.get_or_insert(view.cursor.height);
         let accepted = AcceptedCall {
             expiry_ms: self.compute_call_expiry_ms(&submission),
             submission,
             accepted_ms: accepted_ms.unwrap_or_else(get_unix_time_ms),
         };
-        let view = *self.view.borrow();
         let spent = self.read_spent_amount(accepted.submission.limit.map(|(budget, _)| budget))?;
         if view.is_caught_up
             && let Some(refusal @ (Resolution::Pruned | Resolution::LimitExceeded { .. })) =
@@ -70,6 +71,11 @@ impl State {
             return Ok(CallHandle::new(CallState::Pending(call.clone()), Some(call.submission())));
         } else if !has_capacity {
             return Err(SubmitterError::Overloaded);
+        } else if accepted.submission.is_refusal()
+            && !self.refusals.try_acquire(accepted.submission.get_owner())
+        {
+            let resolution = Resolution::Unsent(UnsentReason::TooManyRefusals);
+            return Ok(CallHandle::new(CallState::Resolved(resolution), None));
         }
         let call = self.create_pending_call(accepted);
         if accepted_ms.is_some() {
@@ -109,13 +115,15 @@ impl State {
             Some(accepted_ms),
         )? {
             Some(Resolution::Pruned)
+        } else if submission.extension.has_backslash {
+            Some(Resolution::Unsent(UnsentReason::Backslash))
         } else if checked.timestamp_ms > accepted.get_latest_expiry_ms()
             || submission.limit.is_some_and(|(budget, _)| self.is_budget_pruned(budget))
             || self.is_guard_outdated(&submission.extension.guard, checked)?
         {
             Some(Resolution::Expired)
         } else {
-            let total = spent.0.saturating_add(sum_amounts(&submission.call.operations).0);
+            let total = spent.0.saturating_add(sum_amounts(submission.operations()).0);
             let exceeded = submission.limit.filter(|(_, limit)| total > limit.0);
             exceeded.map(|(_, limit)| Resolution::LimitExceeded { spent, limit })
         })
@@ -136,14 +144,16 @@ impl State {
         budget.map_or(Ok(0), |budget| self.cache.read_sum(budget)).map(Amount)
     }
 
-    /// The state of the first of `keys` that is pending or saved.
+    /// The state of the first of `keys` that is saved, or pending other than as a refusal.
     pub(crate) fn find_known_call(
         &self,
         keys: impl Iterator<Item = KeyDigest>,
     ) -> Result<Option<CallState>> {
         self.check_history()?;
         for key in keys {
-            if let Some(call) = self.pending.lock().get(&key) {
+            if let Some(call) = self.pending.lock().get(&key)
+                && !call.submission().is_refusal()
+            {
                 return Ok(Some(CallState::Pending(call.clone())));
             }
             if let Some(record) = self.cache.read_record(key)? {
@@ -161,10 +171,7 @@ impl State {
         // Without a minimum, a caller that never waits would never learn of a refusal.
         let is_resolved = matches!(&handle.state, CallState::Pending(call) if call.is_resolved());
         let timeout = if is_resolved { timeout.max(MIN_CONFIRMATION_TIMEOUT) } else { timeout };
-        match tokio::time::timeout(timeout, self.wait_until_final(handle.state.clone()))
-            .await
-            .ok()?
-        {
+        match tokio::time::timeout(timeout, self.wait_until_final(handle)).await.ok()? {
             Ok(state) => {
                 if let CallState::Resolved(Resolution::Saved(record)) = &state {
                     let store = self.persist_cached_height(record.height);
@@ -183,27 +190,22 @@ impl State {
 
     /// The sender refuses a call on what the cache holds, so this looks its key up again once a
     /// quorum has confirmed the cache.
-    async fn wait_until_final(&self, mut state: CallState) -> Result<CallState> {
+    async fn wait_until_final(&self, handle: &CallHandle) -> Result<CallState> {
+        let mut state = handle.state.clone();
         while let CallState::Pending(call) = &state {
-            let (keys, limit) = (call.submission().iterate_keys(), call.submission().limit);
-            let final_until_ms = match (call.wait_for_resolution().await, limit) {
-                (Some(Resolution::Saved(_)), _) => break,
-                (Some(Resolution::LimitExceeded { .. }), Some((budget, limit)))
-                    if sum_amounts(call.as_ref()) <= limit =>
-                {
-                    // A writer whose clock is ahead may hold the call under the next day's budget.
-                    budget.get_period_ms().end - MAX_EXPIRY_MS
-                }
-                _ => u64::MAX,
-            };
-            self.wait_for_confirmation().await;
-            state = match self.find_known_call(keys)? {
-                Some(newer) => newer,
-                None if get_unix_time_ms() >= final_until_ms => {
-                    CallState::Resolved(Resolution::Expired)
-                }
+            match call.wait_for_resolution().await {
+                Some(Resolution::Saved(_)) => break,
+                // Its holder records a refusal next, which is confirmed instead.
+                Some(Resolution::LimitExceeded { .. }) if handle.is_own(call) => break,
+                _ => self.wait_for_confirmation().await,
+            }
+            let submission = call.submission();
+            let related = self.find_related_record(submission.extension.related)?;
+            match self.find_known_call(submission.iterate_keys())?.or(related.map(CallState::from))
+            {
+                Some(newer) => state = newer,
                 None => break,
-            };
+            }
         }
         Ok(state)
     }
@@ -212,7 +214,11 @@ impl State {
     pub(crate) fn recover_calls(&self) -> Result<Vec<PendingCall>> {
         let (mut calls, mut obsolete_keys) = (Vec::new(), Vec::new());
         for accepted in self.cache.iterate_accepted_calls() {
-            let accepted = accepted?;
+            let mut accepted = accepted?;
+            // A restart of the ledger may have discarded that height.
+            let (height, extension) =
+                (self.view.borrow().cursor.height, &mut accepted.submission.extension);
+            extension.accepted_height = extension.accepted_height.min(Some(height));
             let key = accepted.submission.key;
             if accepted.get_latest_expiry_ms() < self.get_cutoff_ms()
                 || self.find_record(accepted.submission.iterate_keys())?.is_some()
@@ -229,7 +235,7 @@ impl State {
     }
 
     fn create_pending_call(&self, accepted: AcceptedCall) -> PendingCall {
-        self.window.record_sent(accepted.submission.call.operations.len());
+        self.window.record_sent(accepted.submission.operations().len());
         PendingCall::new(accepted)
     }
 }

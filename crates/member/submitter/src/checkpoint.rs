@@ -43,10 +43,11 @@ impl Checkpoints {
 }
 
 impl State {
-    /// Skips resolved calls, so that a restart resumes no call that was refused.
+    /// Skips refusals and resolved calls, so that a restart resumes no call that was refused.
     pub(crate) fn store_calls(&self, calls: &[PendingCall]) -> Result<()> {
         let _exclusion = self.store_lock.read();
-        let unresolved = calls.iter().filter(|call| !call.is_resolved());
+        let unresolved =
+            calls.iter().filter(|call| !call.is_resolved() && !call.submission().is_refusal());
         self.cache.write_accepted_calls(unresolved.map(PendingCall::accepted))
     }
 }

@@ -119,6 +119,7 @@ impl Follower {
                 self.cursor.namespace_height = heights.into_iter().flatten().min();
                 let is_caught_up = page.is_caught_up;
                 let mut records = convert_page(page, &client.epochs().get_clock());
+                self.state.refusals.separate_records(&mut records);
                 let latest_ms = match is_caught_up {
                     true => header.timestamp_ms,
                     false => self.reader.read_ledger_time_ms().await?,

@@ -7,6 +7,7 @@
 //! A spelling keeps the digest that earlier releases gave it. If that is not the digest of its
 //! canonical form, its request carries that one too, as an alias, and so conflicts with both.
 //!
+//! No new key may have a backslash, but the digests that earlier releases gave one are still looked up.
 //! `"a\\b"` is `a\b` by RFC 8941, and `a\\b` from a library that does not escape. It shares its digest
 //! with the first and an alias with the second. That alias is no key's own digest, so it does not
 //! conflict with `"a\\\\b"`, which RFC 8941 defines as another key.
@@ -106,6 +107,11 @@ impl IdempotencyKey {
         Uuid::try_parse(self.get_canonical_text()).is_ok()
     }
 
+    /// Some libraries escape a backslash in quotes and others do not, so such a key has two readings.
+    pub(crate) fn has_backslash(&self) -> bool {
+        self.text.contains('\\') || self.get_canonical_text().contains('\\')
+    }
+
     /// Whether the key has the length of a UUID without hyphens, so that its time may be a coincidence.
     pub(crate) fn may_be_hash(&self) -> bool {
         self.get_canonical_text().len() == uuid::fmt::Simple::LENGTH
@@ -163,9 +169,14 @@ impl IdempotencyKey {
     }
 }
 
-/// The digest of `key` in the namespace of `owner`. It keeps the prefix, which may be a time.
+/// The digest of `key` in the namespace of `owner`.
 pub(crate) fn derive_owned_key(key: KeyDigest, owner: Owner) -> KeyDigest {
-    let KeyDigest(mut bytes) = KeyDigest::compute("owned idempotency key", &(owner, key));
+    derive_key("owned idempotency key", owner, key)
+}
+
+/// It keeps the prefix of `key`, which may be a time.
+pub(crate) fn derive_key(domain: &str, context: impl BorshSerialize, key: KeyDigest) -> KeyDigest {
+    let KeyDigest(mut bytes) = KeyDigest::compute(domain, &(context, key));
     bytes[..TIME_BYTES].copy_from_slice(&key.0[..TIME_BYTES]);
     KeyDigest(bytes)
 }

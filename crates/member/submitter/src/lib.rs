@@ -24,6 +24,7 @@ mod pending;
 mod preview;
 mod quorum;
 mod record;
+mod refusal;
 mod release1;
 mod restart;
 mod retention;
@@ -52,8 +53,10 @@ pub use self::pending::CallHandle;
 use self::pending::{CallState, PendingCall};
 use self::quorum::QuorumMonitor;
 pub use self::record::{
-    Annotation, Budget, CallOrigin, CallRecord, Owner, Resolution, Submission, sum_amounts,
+    Annotation, Budget, CallOrigin, CallRecord, Owner, Resolution, Submission, UnsentReason,
+    sum_amounts,
 };
+use self::refusal::Refusals;
 pub use self::release1::{Release1Database, convert_to_release1};
 
 pub const DEFAULT_KEY_RETENTION_DAYS: u16 = 30;
@@ -163,6 +166,7 @@ struct State {
     poll_requested: Notify,
     quorum: QuorumMonitor,
     barrier: HeightBarrier,
+    refusals: Refusals,
     /// The client had verified this height, and knew no later epoch, at the last `check_history`. The
     /// digest is that of the height's header.
     checked_history: Mutex<(Epoch, Height, Option<Digest>)>,
@@ -340,12 +344,29 @@ impl Submitter {
         handle: &CallHandle,
         timeout: Duration,
     ) -> Option<Resolution> {
+        let start = tokio::time::Instant::now();
         let resolution = self.state.resolve_handle(handle, timeout).await;
-        if let (None, CallState::Pending(call)) = (&resolution, &handle.state) {
-            _ = tokio::time::timeout(CALL_STORE_TIMEOUT, self.state.checkpoints.store_call(call))
+        match (&resolution, &handle.state) {
+            (None, CallState::Pending(call)) => {
+                _ = tokio::time::timeout(
+                    CALL_STORE_TIMEOUT,
+                    self.state.checkpoints.store_call(call),
+                )
                 .await;
+                None
+            }
+            (Some(Resolution::LimitExceeded { .. }), CallState::Pending(call))
+                if handle.is_own(call) =>
+            {
+                let timeout = timeout.saturating_sub(start.elapsed());
+                match self.refuse_call(call.submission().clone(), timeout).await {
+                    Ok(Some(Resolution::Refused)) => resolution,
+                    result => result.unwrap_or(Some(Resolution::Expired)),
+                }
+            }
+            (Some(Resolution::LimitExceeded { .. }), _) => Some(Resolution::Expired),
+            _ => resolution,
         }
-        resolution
     }
 
     /// Waits until a validator reports a quorum, and the cache has reached a validator's newest
@@ -480,6 +501,7 @@ impl State {
             poll_requested: Notify::new(),
             quorum: QuorumMonitor::default(),
             barrier: HeightBarrier::default(),
+            refusals: Refusals::new(cached_height),
             checkpoints: Checkpoints::new(stored_height),
             follower_error: Mutex::default(),
             failure: SetOnce::new(),
@@ -503,7 +525,8 @@ impl State {
     }
 
     fn is_permitted(&self, submission: &Submission) -> bool {
-        self.hooks.policy.as_ref().is_none_or(|policy| policy.is_permitted(submission))
+        submission.is_refusal()
+            || self.hooks.policy.as_ref().is_none_or(|policy| policy.is_permitted(submission))
     }
 
     async fn run_task(self: Arc<Self>, task: impl Future<Output = Result<()>>) {

@@ -14,8 +14,15 @@ use crate::{CallRecord, Resolution, Submission};
 #[derive(Clone)]
 pub struct CallHandle {
     pub(crate) state: CallState,
-    /// The contents and annotation that the holder submitted, unless it only looked the key up.
-    submitted: Option<(ContentDigest, Vec<u8>)>,
+    /// What the holder submitted, unless it only looked the key up.
+    submitted: Option<SubmissionSummary>,
+}
+
+#[derive(Clone, PartialEq, Eq)]
+struct SubmissionSummary {
+    content_digest: ContentDigest,
+    annotation: Vec<u8>,
+    is_refusal: bool,
 }
 
 #[derive(Clone)]
@@ -32,33 +39,42 @@ pub(crate) struct PendingCall(Arc<(AcceptedCall, SetOnce<Option<Resolution>>)>);
 
 impl CallHandle {
     pub(crate) fn new(state: CallState, submission: Option<&Submission>) -> Self {
-        let describe = |submission: &Submission| {
-            (submission.content_digest, submission.call.annotation.clone())
-        };
-        Self { state, submitted: submission.map(describe) }
+        Self { state, submitted: submission.map(SubmissionSummary::new) }
+    }
+
+    /// Whether `call` equals what the holder submitted.
+    pub(crate) fn is_own(&self, call: &PendingCall) -> bool {
+        self.submitted == Some(SubmissionSummary::new(call.submission()))
     }
 
     /// The holder's answer, given that `state` is the one of its key.
     pub(crate) fn convert_resolution(&self, state: &CallState) -> Option<Resolution> {
-        let (resolution, refused) = match state {
-            CallState::Resolved(resolution) => (resolution, None),
-            CallState::Pending(call) => (call.get_resolution()?, Some(call.submission())),
-        };
-        let is_own = |refused: &Submission| {
-            self.submitted.as_ref().is_some_and(|(digest, annotation)| {
-                (digest, annotation) == (&refused.content_digest, &refused.call.annotation)
-            })
+        let (resolution, is_own) = match state {
+            CallState::Resolved(resolution) => (resolution, true),
+            CallState::Pending(call) => (call.get_resolution()?, self.is_own(call)),
         };
         Some(match (resolution, &self.submitted) {
-            (Resolution::Saved(record), Some((digest, _))) if record.content_digest != *digest => {
+            (Resolution::Saved(record), Some(own))
+                if record.content_digest != own.content_digest =>
+            {
                 Resolution::Conflict(record.clone())
             }
             // Another call was refused, so the key is free and the holder's call was never sent.
-            (Resolution::LimitExceeded { .. }, _) if !refused.is_some_and(is_own) => {
+            (Resolution::LimitExceeded { .. } | Resolution::Refused, _) if !is_own => {
                 Resolution::Expired
             }
             _ => resolution.clone(),
         })
+    }
+}
+
+impl SubmissionSummary {
+    fn new(submission: &Submission) -> Self {
+        Self {
+            content_digest: submission.content_digest,
+            annotation: submission.call.annotation.clone(),
+            is_refusal: submission.is_refusal(),
+        }
     }
 }
 
@@ -101,6 +117,6 @@ impl PendingCall {
 
 impl AsRef<[Operation]> for PendingCall {
     fn as_ref(&self) -> &[Operation] {
-        &self.submission().call.operations
+        self.submission().operations()
     }
 }

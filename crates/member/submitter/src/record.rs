@@ -41,6 +41,12 @@ pub(crate) struct SubmissionExtension {
     pub related: Option<RelatedDigest>,
     /// See [`IdempotencyKey::may_be_hash`].
     pub may_be_hash: bool,
+    /// A refusal of the key above this height abandons the call. `None` until it is admitted.
+    pub accepted_height: Option<Height>,
+    /// Its request has a placeholder instead of the call.
+    is_refusal: bool,
+    /// See [`IdempotencyKey::has_backslash`].
+    pub has_backslash: bool,
 }
 
 /// Who submitted a call. It is stored with a pending call, and not sent to the ledger.
@@ -76,6 +82,8 @@ pub enum Annotation {
     Owner(Owner) = 2,
     /// This call has no operations, and its key is another digest of the preceding call's key.
     Alias = 3,
+    /// This call has a placeholder, or is an alias of one that has. It leaves its key unused.
+    Refusal = 4,
 }
 
 /// A digest of the name of one of a member's callers.
@@ -102,8 +110,24 @@ pub enum Resolution {
     /// An earlier use of the key would be in history that is no longer available, or the key is
     /// dated so far ahead that a later retry could not be checked.
     Pruned,
-    /// The ledger shows that the owner has spent too much of the day's `limit` for this call.
+    /// The ledger shows that the owner has spent too much of the day's `limit` for this call, and has
+    /// saved its refusal.
     LimitExceeded { spent: Amount, limit: Amount },
+    /// A refusal of the key was saved after the call was accepted, so this attempt never executes.
+    Refused,
+    /// The ledger lacks the key, and this attempt changed nothing.
+    Unsent(UnsentReason),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum UnsentReason {
+    #[error(
+        "a new idempotency key must not have a backslash, because HTTP libraries disagree on its \
+         escaping; this key is unpaid, so choose another"
+    )]
+    Backslash,
+    #[error("the token's limits exclude too many of its calls; this call changed nothing")]
+    TooManyRefusals,
 }
 
 impl Submission {
@@ -112,6 +136,7 @@ impl Submission {
             alias: key.compute_alias_digest(),
             related: key.compute_related_digest(),
             may_be_hash: key.may_be_hash(),
+            has_backslash: key.has_backslash(),
             ..Default::default()
         };
         let (key, key_time_ms) = (key.compute_digest(), key.get_time_ms());
@@ -158,13 +183,32 @@ impl Submission {
         self
     }
 
+    /// For a call that its caller accepted when the cache was at `height`, and submits later or again.
+    #[must_use]
+    pub fn with_accepted_height(mut self, height: Height) -> Self {
+        self.extension.accepted_height = Some(height);
+        self
+    }
+
+    /// It keeps the call, which decides what an earlier use of the key means.
+    pub(crate) fn into_refusal(mut self) -> Self {
+        (self.limit, self.extension.guard) = (None, CallGuard::default());
+        self.extension.is_refusal = true;
+        self
+    }
+
+    pub(crate) fn is_refusal(&self) -> bool {
+        self.extension.is_refusal
+    }
+
     /// `None` also for a call that format version 3 or earlier stored.
     pub fn origin(&self) -> Option<&CallOrigin> {
         self.extension.origin.as_ref()
     }
 
+    /// The operations that its request has.
     pub fn operations(&self) -> &[Operation] {
-        &self.call.operations
+        if self.is_refusal() { &[Operation::PLACEHOLDER] } else { &self.call.operations }
     }
 
     pub fn get_owner(&self) -> Option<Owner> {
@@ -182,13 +226,20 @@ impl Submission {
 
     /// The calls that stand for the submission in a request.
     pub(crate) fn create_calls(&self) -> impl Iterator<Item = Call> + use<> {
-        let alias = self.extension.alias.map(|key| Call {
+        let create_call = |key, annotation| Call {
             key: Some(key),
-            annotation: encode(&Annotation::Alias),
+            annotation: encode(&annotation),
             ..Call::default()
-        });
+        };
+        let (call, alias_annotation) = if self.is_refusal() {
+            let operations = self.operations().to_vec();
+            (Call { operations, ..create_call(self.key, Annotation::Refusal) }, Annotation::Refusal)
+        } else {
+            (self.call.clone(), Annotation::Alias)
+        };
+        let alias = self.extension.alias.map(|key| create_call(key, alias_annotation));
         let guards = self.extension.guard.create_calls(self.key);
-        std::iter::once(self.call.clone()).chain(alias).chain(guards)
+        std::iter::once(call).chain(alias).chain(guards)
     }
 }
 
@@ -209,7 +260,7 @@ impl Annotation {
     pub(crate) fn get_owner(self) -> Option<Owner> {
         match self {
             Self::Spending(Budget { owner, .. }, _) | Self::Owner(owner) => Some(owner),
-            Self::Alias => None,
+            Self::Alias | Self::Refusal => None,
         }
     }
 

@@ -91,13 +91,13 @@ pub(crate) fn find_last_use_ms(state: &State, call: Option<&Call>) -> Result<Opt
 }
 
 /// Waits until the index has every payment that release 1 has made of `calls`. Its requests end no poll
-/// of the lane, and the validators see no conflict with them. Nor do they with a related digest of a key.
+/// of the lane, and the validators see no conflict with them.
 pub(crate) async fn wait_for_current_index(state: &State, calls: &[PendingCall]) {
     let cursor = state.view.borrow().cursor;
     let may_be_keyless = state.client.genesis().launch_nonce.is_none()
         && cursor.get_epoch_number() == Epoch(0)
         && calls.iter().any(|call| convert_to_release1(&call.submission().call).is_some());
-    if may_be_keyless || calls.iter().any(|call| call.submission().extension.related.is_some()) {
+    if may_be_keyless {
         state.wait_for_confirmation().await;
     }
 }

@@ -57,8 +57,9 @@ pub(crate) async fn send_calls(state: Arc<State>, mut calls: Queue) -> Result<()
     let mut queues = HashMap::new();
     let mut tasks = JoinSet::new();
     while let Some(call) = calls.recv().await {
+        // The lane resolves a refusal, later than a receipt does a payment, so they share no request.
         let budget = get_budget(&call);
-        let queue = queues.entry(budget).or_insert_with(|| {
+        let queue = queues.entry((budget, call.submission().is_refusal())).or_insert_with(|| {
             let (queue, receiver) = mpsc::unbounded_channel();
             match budget {
                 Some(_) => {
@@ -144,7 +145,7 @@ async fn send_request(
     let view = views.wait_for(|view| view.is_caught_up).await.map(|view| *view);
     let checked = view.expect("`state` holds the sender").cursor;
     // A call that is still unresolved after `checked` was read has an unused key at that height.
-    let calls = &select_calls(state, calls, checked).await?;
+    let calls = &select_calls(state, calls, checked, request_ids).await?;
     // This expiry may have passed. The request then makes an idle ledger certify a later time.
     let Some(expiry_ms) = calls.iter().map(|call| call.accepted().expiry_ms).min() else {
         return Ok(());
@@ -169,8 +170,11 @@ async fn send_request(
     let mut sending = std::pin::pin!(async {
         match state.client.submit_request(signed, 2 * state.config.expiry).await {
             Completion::Saved(saved) => {
-                resolve_from_receipt(calls, &saved);
-                if budget.is_some() {
+                let is_refusal = calls[0].submission().is_refusal();
+                if !is_refusal {
+                    resolve_from_receipt(calls, &saved);
+                }
+                if is_refusal || budget.is_some() {
                     _ = views.wait_for(|view| view.cursor.height >= saved.height()).await;
                 }
             }
@@ -194,13 +198,13 @@ async fn send_request(
 
 /// Returns the calls to sign under the height of `checked`, and resolves those that can never be.
 ///
-/// A limit refuses a call only on the ledger's sum. No request of another writer can then execute
-/// it either: one that was signed on a lower sum conflicts on the guard key. A call that only the
-/// other selected calls exclude waits for their result.
+/// A limit refuses a call only on the ledger's sum. A call that only the other selected calls exclude
+/// waits for their result.
 async fn select_calls(
     state: &State,
     calls: &[PendingCall],
     checked: LaneCursor,
+    request_ids: &[RequestId],
 ) -> Result<Vec<PendingCall>> {
     let row_conflicts = find_row_conflicts(state, calls, checked).await;
     let budget = calls.first().and_then(get_budget);
@@ -214,8 +218,10 @@ async fn select_calls(
     {
         let total = planned.saturating_add(sum_amounts(call.as_ref()).0);
         let submission = call.submission();
-        let resolution = (state.find_unsent_resolution(call.accepted(), checked, spent)?)
-            .or((has_row_conflict == Some(true)).then_some(Resolution::Expired));
+        let resolution =
+            (state.is_refused(submission, request_ids)?.then_some(Resolution::Refused))
+                .or(state.find_unsent_resolution(call.accepted(), checked, spent)?)
+                .or((has_row_conflict == Some(true)).then_some(Resolution::Expired));
         let guard_calls = submission.extension.guard.create_calls(submission.key);
         let call_keys =
             submission.iterate_keys().chain(guard_calls.iter().filter_map(|call| call.key));
@@ -332,6 +338,10 @@ async fn wait_until_obsolete(
         for &key in &other_keys {
             let height = state.cache.read_record(key)?.map(|record| record.height);
             has_conflict |= Some(checked.height) < height && height <= Some(cursor.height);
+        }
+        for call in calls {
+            let refusal = state.find_refusal_above(call.submission(), checked.height)?;
+            has_conflict |= refusal.is_some_and(|refusal| refusal.height <= cursor.height);
         }
         if has_conflict
             || cursor.timestamp_ms > expiry_ms

@@ -12,23 +12,27 @@ use silverbrook_submitter::*;
 use silverbrook_types::*;
 use tempfile::tempdir;
 
-const TIMEOUT: Duration = Duration::from_secs(60);
+pub const TIMEOUT: Duration = Duration::from_secs(60);
 
-fn start_submitter(ledger: &MockLedger, directory: &Path, ignores_pruned_keys: bool) -> Submitter {
+pub fn start_submitter(
+    ledger: &MockLedger,
+    directory: &Path,
+    ignores_pruned_keys: bool,
+) -> Submitter {
     let client = ledger.create_client();
     let signer = RequestSigner::new(&client, TransferKey::from_seed(&[0; 32])).unwrap();
     let config = SubmitterConfig { ignores_pruned_keys, ..SubmitterConfig::default() };
     Submitter::start(client, signer, KeyCache::open(directory).unwrap(), config).unwrap()
 }
 
-async fn stop_submitter(submitter: Submitter, directory: &Path) {
+pub async fn stop_submitter(submitter: Submitter, directory: &Path) {
     drop(submitter);
     while KeyCache::open(directory).is_err() {
         tokio::task::yield_now().await;
     }
 }
 
-fn create_submission(key: &str, amount: u64) -> Submission {
+pub fn create_submission(key: &str, amount: u64) -> Submission {
     let call = Call { operations: vec![create_transfer(amount, false)], ..Call::default() };
     Submission::new(&key.parse().unwrap(), call)
 }
@@ -48,7 +52,7 @@ fn queue_limited_call(
     )
 }
 
-async fn submit_key(submitter: &Submitter, key: &str) -> Resolution {
+pub async fn submit_key(submitter: &Submitter, key: &str) -> Resolution {
     submitter.wait_for_resolution(&queue_key(submitter, key), TIMEOUT).await.unwrap()
 }
 
@@ -232,6 +236,9 @@ async fn call_that_only_unsaved_calls_put_over_the_limit_is_not_refused() {
         fast.wait_for_resolution(&queue_limited_call(&fast, "shared", 350).unwrap(), TIMEOUT).await;
     assert!(matches!(saved, Some(Resolution::Saved(_))));
     assert_eq!(slow.wait_for_resolution(&shared, TIMEOUT).await, saved);
+    // No refusal is reported until it is saved.
+    assert_eq!(slow.wait_for_resolution(&other, Duration::from_secs(1)).await, None);
+    ledger.records.lock().behaviours = [Honest; 4];
     let expected = Resolution::LimitExceeded { spent: Amount(350), limit: Amount(600) };
     assert_eq!(slow.wait_for_resolution(&other, 3 * TIMEOUT).await, Some(expected));
 }
@@ -298,7 +305,7 @@ async fn spellings_of_a_key_pay_once_in_any_order_and_count_once() {
         Some(Resolution::Saved(record)) => (record.height, record.first_index),
         resolution => panic!("{resolution:?}"),
     };
-    for [first, second] in [[r"a\1", r#""a\1""#], [r#""a\2""#, r"a\2"]] {
+    for [first, second] in [["a1", "a1,a1"], ["a2,a2", "a2"]] {
         let expected = resolve_call(queue_call(0, first)).await;
         assert_eq!(resolve_call(queue_call(1, second)).await, expected);
     }
@@ -415,29 +422,24 @@ async fn restart_below_a_known_seal_fails_the_submitter() {
 }
 
 #[tokio::test]
-async fn bare_key_of_an_earlier_build_is_found_in_quotes_and_a_quoted_one_in_a_repeated_header() {
+async fn key_with_a_backslash_is_found_if_an_earlier_release_paid_it_and_is_otherwise_unsent() {
     let (ledger, client, signer) = start_ledger([Honest; 4]).await;
     let parse_key = |text: &str| text.parse::<IdempotencyKey>().unwrap();
     let call = Call { operations: vec![create_transfer(1, false)], ..Call::default() };
-    let earlier = Call { key: Some(parse_key(r"a\\b").compute_digest()), ..call.clone() };
+    let earlier = [r"a\\b", r"c\d"]
+        .map(|text| Call { key: Some(parse_key(text).compute_digest()), ..call.clone() });
     let expiry_ms = client.compute_expiry_ms(TIMEOUT);
-    let request = signer.sign_calls([earlier], Lane::Keys, Default::default(), expiry_ms);
+    let request = signer.sign_calls(earlier, Lane::Keys, Default::default(), expiry_ms);
     client.submit_request(request.unwrap(), TIMEOUT).await;
     let directory = tempdir().unwrap();
-    let cache = KeyCache::open(directory.path()).unwrap();
-    let submitter = Submitter::start(client, signer, cache, SubmitterConfig::default()).unwrap();
-    assert!(submitter.find_call(&parse_key(r#""a\\b""#), TIMEOUT).await.unwrap().is_some());
-    for (text, expected_count) in [
-        (r#""a\\b""#, 1),
-        (r#""c\\\\d""#, 2),
-        (r#""c\\d""#, 3),
-        (r#""e\\f""#, 4),
-        (r"e\\f,e\\f", 4),
-    ] {
-        let handle =
-            submitter.submit_call(Submission::new(&parse_key(text), call.clone())).unwrap();
-        let resolution = submitter.wait_for_resolution(&handle, TIMEOUT).await;
-        assert!(matches!(resolution, Some(Resolution::Saved(_))), "{text}: {resolution:?}");
-        assert_eq!(ledger.records.lock().executed.len(), expected_count, "{text}");
+    let submitter = start_submitter(&ledger, directory.path(), false);
+    for text in [r"a\\b", r#""a\\b""#, r"c\d", r#""c\\d""#, r#""c\d""#, r"c\d,c\d"] {
+        assert!(submitter.find_call(&parse_key(text), TIMEOUT).await.unwrap().is_some(), "{text}");
+        assert!(matches!(submit_key(&submitter, text).await, Resolution::Saved(_)), "{text}");
     }
+    for text in [r"e\f", r#""e\\f""#, r#""e\"f""#, r"e\f,e\f", r#""e\f""#] {
+        let resolution = submit_key(&submitter, text).await;
+        assert_eq!(resolution, Resolution::Unsent(UnsentReason::Backslash), "{text}");
+    }
+    assert_eq!(ledger.records.lock().executed.len(), 1);
 }

@@ -2,12 +2,12 @@
 
 use std::time::Duration;
 
-use silverbrook_client::{Completion, DEFAULT_EXPIRY, get_unix_time_ms};
+use silverbrook_client::get_unix_time_ms;
 use silverbrook_mock_ledger::{Behaviour, create_transfer, start_ledger};
 use silverbrook_submitter::{
-    IdempotencyKey, KeyCache, Owner, Resolution, Submission, Submitter, SubmitterConfig,
+    IdempotencyKey, KeyCache, Resolution, Submission, Submitter, SubmitterConfig,
 };
-use silverbrook_types::{Amount, Call, Height, Lane};
+use silverbrook_types::Call;
 
 const TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -29,24 +29,4 @@ async fn hash_that_reads_as_a_postdated_uuid_is_paid() {
     let handle = submitter.submit_call(Submission::new(&key, create_call(&key))).unwrap();
     let resolution = submitter.wait_for_resolution(&handle, TIMEOUT).await;
     assert!(matches!(resolution, Some(Resolution::Saved(_))), "{resolution:?}");
-}
-
-/// Known failure: a refusal leaves nothing on the ledger. The held request stands for one under limits
-/// that this host never read and that no `token` command has recorded.
-#[tokio::test]
-#[should_panic(expected = "the refused call executed")]
-async fn held_request_of_an_unknown_writer_does_not_execute_after_a_refusal() {
-    let (_ledger, client, signer) = start_ledger([Behaviour::Honest; 4]).await;
-    let (directory, key) = (tempfile::tempdir().unwrap(), "key".parse().unwrap());
-    let expiry_ms = client.compute_expiry_ms(DEFAULT_EXPIRY);
-    let held = signer.sign_calls([create_call(&key)], Lane::Keys, Height(0), expiry_ms).unwrap();
-    let (cache, config) = (KeyCache::open(directory.path()).unwrap(), SubmitterConfig::default());
-    let submitter = Submitter::start(client.clone(), signer, cache, config).unwrap();
-    let submission = Submission::new(&key, create_call(&key));
-    let handle =
-        submitter.submit_call(submission.with_owner(Owner::from_name("desk"), Some(Amount(100))));
-    let resolution = submitter.wait_for_resolution(&handle.unwrap(), TIMEOUT).await;
-    let is_refused = matches!(resolution, Some(Resolution::LimitExceeded { .. }));
-    let is_saved = matches!(client.submit_request(held, TIMEOUT).await, Completion::Saved(_));
-    assert!(!(is_refused && is_saved), "the refused call executed");
 }

@@ -3,3 +3,4 @@
 mod calls;
 mod delays;
 mod known_failures;
+mod refusals;

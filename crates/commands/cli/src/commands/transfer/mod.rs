@@ -257,7 +257,8 @@ impl SubmissionArguments {
                 CallEnd::Saved(SavedCall::from(&*record))
             }
             Some(Resolution::Saved(record)) => CallEnd::SavedEarlier(SavedCall::from(&*record)),
-            Some(Resolution::Expired) => CallEnd::Expired,
+            Some(Resolution::Expired | Resolution::Refused) => CallEnd::Expired,
+            Some(Resolution::Unsent(reason)) => bail!(InputError(reason.to_string())),
             Some(Resolution::Conflict(_)) => {
                 bail!(InputError(
                     "--key was used for other operations, so nothing was paid now".to_owned()

@@ -69,19 +69,20 @@ fn database_of_release_1_does_not_vouch_for_a_request_that_it_lacks() {
 }
 
 #[test]
-fn key_that_the_preview_paid_under_a_daily_limit_is_one_payment_for_all_tokens() {
+fn key_that_the_preview_paid_under_a_daily_limit_is_a_conflict_for_other_tokens() {
     let (_machine, Fixtures { workspace, expected, .. }) =
         (lock_machine(), Fixtures::copy_version(2));
     let _devnet = workspace.start_devnet("--accounts-file accounts.csv");
     let (_process, other) = start_gateway(&workspace, &format!("{RESTART} --tokens tokens.toml"));
     other.wait_until_ready();
     let transfer = json!({ "from": 0, "to": 1, "amount": "20", "reference": "Zähler 7" });
-    let retry = other.post_json("/v1/transfers", "trade-1", json!({ "transfers": [transfer] }));
-    assert_eq!(retry["height"], expected["payments"]["call"]["height"]);
-    assert_eq!(other.get_json("/v1/submissions/trade-1"), retry);
-
-    let mut desk = other.clone();
+    let (paid_body, mut desk) = (json!({ "transfers": [transfer] }), other.clone());
     desk.token = workspace.read_file("desk.token");
+    let retry = desk.post_json("/v1/transfers", "trade-1", &paid_body);
+    assert_eq!(retry["height"], expected["payments"]["call"]["height"]);
+    assert_eq!(other.post_json("/v1/transfers", "trade-1", &paid_body)["code"], "request_conflict");
+    assert_eq!(other.get_json("/v1/submissions/trade-1")["code"], "request_conflict");
+
     let body = json!({ "transfers": [{ "from": 0, "to": 1, "amount": "1" }] });
     assert_eq!(other.post_json("/v1/transfers", "trade-1", &body)["code"], "request_conflict");
     let [first, second] =

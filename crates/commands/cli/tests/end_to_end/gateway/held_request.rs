@@ -23,6 +23,16 @@ impl HeldRequest {
         checked_height: Height,
         lifetime_ms: u64,
     ) -> Self {
+        Self::sign_with_key(workspace, devnet, &key.parse().unwrap(), checked_height, lifetime_ms)
+    }
+
+    pub fn sign_with_key(
+        workspace: &Workspace,
+        devnet: &Devnet,
+        key: &IdempotencyKey,
+        checked_height: Height,
+        lifetime_ms: u64,
+    ) -> Self {
         let _runtime = RUNTIME.enter();
         let genesis = serde_json::from_str(&workspace.read_file("net/genesis.json")).unwrap();
         let urls = [0, 1, 2, 3].map(|index| devnet.get_field(index, "api_url").to_owned());
@@ -32,7 +42,7 @@ impl HeldRequest {
         let signer = RequestSigner::new(&client, TransferKey::from_seed(&seed)).unwrap();
         let (from, to, amount) = (AccountId(0), AccountId(1), Amount(Self::AMOUNT));
         let transfer = Transfer { from, to, amount, reference: 0, linked: false };
-        let key = Some(key.parse::<IdempotencyKey>().unwrap().compute_digest());
+        let key = Some(key.compute_digest());
         let call = Call { key, operations: vec![Operation::Transfer(transfer)], ..Call::default() };
         let expiry_ms = client.compute_expiry_ms(DEFAULT_EXPIRY);
         let signed = signer.sign_calls([call], Lane::Keys, checked_height, expiry_ms).unwrap();

@@ -1,6 +1,7 @@
 //! A refusal is true of every attempt of its call, whatever became of the token's limits.
 
 use serde_json::Value;
+use silverbrook_submitter::{IdempotencyKey, Owner};
 use silverbrook_types::Height;
 use uuid::{NoContext, Timestamp, Uuid};
 
@@ -28,6 +29,15 @@ fn replace_token(workspace: &Workspace, caller: &mut Caller, limits: &str) {
 
 fn post_without_waiting(caller: &Caller, key: &str, amount: u64) -> Value {
     send_once(caller.create_post("/v1/transfers?wait_ms=0", key, create_body(0, 1, amount)))
+}
+
+/// The first answer is final, and no page lists the refusal.
+fn expect_prompt_refusal(caller: &Caller, key: &str, amount: u64) {
+    let call = caller.create_post("/v1/transfers?wait_ms=60000", key, create_body(0, 1, amount));
+    assert_eq!(send_once(call)["code"], "limit_exceeded");
+    for path in ["/v1/feed", "/v1/feed?reference=0", "/v1/accounts/0/statement"] {
+        assert_eq!(caller.get_json(path)["entries"], serde_json::json!([]), "{path}");
+    }
 }
 
 #[test]
@@ -58,7 +68,7 @@ fn restricted_token_gets_no_403_for_a_key_that_is_or_may_be_paid() {
 }
 
 #[test]
-fn call_that_a_lowered_limit_excludes_is_neither_resumed_nor_refused_early() {
+fn call_that_a_lowered_limit_excludes_is_refused_at_once_and_never_resumed() {
     let (_machine, workspace) = (lock_machine(), Workspace::new());
     workspace.write_file("accounts.csv", ACCOUNTS);
     let mut devnet = workspace.start_devnet("--accounts-file accounts.csv");
@@ -76,17 +86,13 @@ fn call_that_a_lowered_limit_excludes_is_neither_resumed_nor_refused_early() {
         let (_process, desk) = start_with_token(&workspace, directory, &second.token);
         desk.wait_until_ready();
         assert_eq!(desk.post_transfers("never", create_body(0, 1, 1001))["code"], "limit_exceeded");
-        wait_until("the call is held back", || {
-            let response = post_without_waiting(&desk, "stored", 500);
-            assert_eq!(response["code"], "result_pending", "{response}");
-            response.to_string().contains("earlier limits")
-        });
+        expect_prompt_refusal(&desk, "stored", 500);
         assert_eq!(desk.get_balance(1), 0);
     }
 }
 
 #[test]
-fn new_gateway_does_not_refuse_a_call_that_another_has_signed_under_earlier_limits() {
+fn refusal_excludes_a_request_that_another_gateway_has_signed_under_earlier_limits() {
     for is_edited in [false, true] {
         let (_machine, workspace) = (lock_machine(), Workspace::new());
         workspace.write_file("accounts.csv", ACCOUNTS);
@@ -102,36 +108,35 @@ fn new_gateway_does_not_refuse_a_call_that_another_has_signed_under_earlier_limi
         }
         let (_process, desk) = start_with_token(&workspace, "new", &token);
         desk.wait_until_ready();
-        assert_eq!(desk.post_transfers("never", create_body(0, 1, 1001))["code"], "limit_exceeded");
-        wait_until("the call is held back", || {
-            let response = post_without_waiting(&desk, "held", HeldRequest::AMOUNT);
-            assert_ne!(response["status"], 403, "{response}");
-            response.to_string().contains("earlier limits")
-        });
-        assert!(held.try_execute());
-        let result = desk.post_transfers("held", create_body(0, 1, HeldRequest::AMOUNT));
-        assert_eq!(result["results"][0]["status"], "applied");
+        expect_prompt_refusal(&desk, "held", HeldRequest::AMOUNT);
+        assert!(!held.try_execute(), "the refused call executed");
+        assert_eq!(desk.get_json("/v1/submissions/held")["code"], "unknown_request");
+        let corrected = desk.post_transfers("held", create_body(0, 1, 1));
+        assert_eq!(
+            (corrected["results"][0]["status"].as_str(), desk.get_balance(1)),
+            (Some("applied"), 1)
+        );
     }
 }
 
 #[test]
-fn gateway_that_missed_a_raised_limit_does_not_refuse_a_call_under_it() {
+fn refusal_of_a_key_that_another_token_has_paid_excludes_the_own_namespace() {
     let (_machine, workspace) = (lock_machine(), Workspace::new());
-    let _devnet = workspace.start_devnet("--accounts 8");
-    let token = add_token(&workspace, "desk --max-call-amount 100");
-    let (_process, mut desk) = start_with_token(&workspace, "data", &token);
-    std::fs::copy(workspace.get_path("tokens.toml"), workspace.get_path("next.toml")).unwrap();
-    for limit in [1000, 100] {
-        workspace.expect_json(0, "token revoke --tokens next.toml --name desk");
-        let add = format!("token add --tokens next.toml --name desk --max-call-amount {limit}");
-        desk.token = workspace.expect_json(0, &add)["token"].as_str().unwrap().into();
-    }
-    std::fs::rename(workspace.get_path("next.toml"), workspace.get_path("tokens.toml")).unwrap();
-    wait_until("the call is held back", || {
-        let response = post_without_waiting(&desk, "held", 700);
-        assert_ne!(response["status"], 403, "{response}");
-        response.to_string().contains("earlier limits")
-    });
+    workspace.write_file("accounts.csv", ACCOUNTS);
+    let devnet = workspace.start_devnet("--accounts-file accounts.csv");
+    let [token, other_token] =
+        ["desk --max-call-amount 1", "other"].map(|name| add_token(&workspace, name));
+    let (_process, desk) = start_with_token(&workspace, "data", &token);
+    let (other, body) =
+        (Caller { token: other_token, ..desk.clone() }, create_body(0, 1, HeldRequest::AMOUNT));
+    assert_eq!(desk.post_transfers("order", &body)["code"], "limit_exceeded");
+    let paid = other.post_transfers("order", &body);
+    let key = "order".parse::<IdempotencyKey>().unwrap().with_namespace(Owner::from_name("desk"));
+    let height = Height(paid["height"].as_u64().unwrap());
+    let held = HeldRequest::sign_with_key(&workspace, &devnet, &key, height, 110_000);
+    assert_eq!(desk.post_transfers("order", &body)["code"], "limit_exceeded");
+    assert!(!held.try_execute(), "the refused call executed");
+    assert_eq!(other.post_transfers("order", &body), paid);
 }
 
 #[test]
@@ -162,21 +167,16 @@ fn read_only_token_writes_nothing_to_the_call_log() {
 }
 
 #[test]
-fn quoted_keys_that_differ_by_a_doubled_backslash_are_two_payments() {
+fn new_key_with_a_backslash_is_malformed_on_every_route() {
     let (_machine, workspace) = (lock_machine(), Workspace::new());
     workspace.write_file("accounts.csv", ACCOUNTS);
     let _devnet = workspace.start_devnet("--accounts-file accounts.csv");
-    let token = add_token(&workspace, "desk");
-    for (directory, keys) in [
-        ("first", [r#""a\\b""#, r#""a\\\\b""#, r#""c\\d""#]),
-        ("second", [r"a\b", r"a\\b", r"c\\d"]),
-    ] {
-        let (_process, desk) = start_with_token(&workspace, directory, &token);
-        desk.wait_until_ready();
-        for key in keys {
-            let result = desk.post_transfers(key, create_body(0, 1, 5));
-            assert_eq!(result["results"][0]["status"], "applied", "{key}");
-        }
-        assert_eq!(desk.get_balance(1), 15);
+    let (_process, desk) = start_with_token(&workspace, "data", &add_token(&workspace, "desk"));
+    for key in [r#""a\\b""#, r#""a\\\\b""#, r"a\b", r"a\\b"] {
+        assert_eq!(desk.post_transfers(key, create_body(0, 1, 5))["code"], "malformed", "{key}");
+        expect_refusal(&desk, key, "", FILE, ["malformed", "backslash"]);
     }
+    let transfer = r"transfer --cluster net --from 0 --to 1 --amount 5 --key a\b";
+    workspace.expect_error(2, transfer, "backslash");
+    assert_eq!(desk.get_balance(1), 0);
 }

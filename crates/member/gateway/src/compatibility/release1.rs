@@ -23,9 +23,9 @@ use silverbrook_types::{
 use tokio::sync::SetOnce;
 use uuid::Uuid;
 
+use super::release1_journals::SealedJournals;
 use crate::GatewayError;
 use crate::reads::MIN_READ_TIMEOUT;
-use crate::release1_journals::SealedJournals;
 
 const DATABASE_DIRECTORY: &str = "database";
 /// Holds the number of requests that were stored. fjall drops a damaged journal's tail silently.
