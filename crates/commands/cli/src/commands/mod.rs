@@ -158,7 +158,7 @@ fn block_on_threads<T>(
     let mut builder = tokio::runtime::Builder::new_multi_thread();
     let runtime = builder.worker_threads(thread_count).enable_all().build()?;
     let result = runtime.block_on(command);
-    // A name lookup that hangs must not delay the exit.
+    // A wait for a lock file or a blocked standard output must not delay the exit.
     runtime.shutdown_background();
     result
 }
