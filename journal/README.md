@@ -9,6 +9,7 @@ time. The current rules and figures are in [docs/](../docs), and [bugs/](bugs/RE
 - [Repairs of the rewritten liveness rules](liveness-repairs.md)
 - [Faulty leaders' terms, and their successors' speed](faulty-leaders.md)
 - [The leader's clock, and a flood that follows the leader](leader-clock.md)
+- [Judging a leader by what it controls](leader-replacement.md)
 - [Defences that feed an overload](overload-feedback.md)
 - [Finality after one quorum certificate](early-finality.md)
 - [Six halts from the protocol review](halts.md)

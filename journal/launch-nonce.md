@@ -28,3 +28,16 @@ A devnet has no nonce: its keys are random, or `--seed` asks for equal roots.
 A fixed limit on the sum would be either below the default of 1,024 members (102 million) or no protection for four members. A limit
 per member would refuse one large utility among small ones. The default is 100,000 per member or 10 million, whichever is more.
 Above it, each member that assembles must give the number.
+
+## The last contributor's choice
+
+The nonce let the last contributor try roots until its accomplices led first: 120 attempts give three of ten, and about 3^`k` a run of `k` among 400.
+
+| Option | Why not |
+| --- | --- |
+| Leave the nonce out of the leader order | Keys, names and the accounts file can be varied just as well |
+| An order that depends only on the indices | Accomplices then ask for the right indices, and every existing ledger's order changes |
+| A seed from the chain | A leader chooses among headers, and a collector among sets of signers |
+| **Commitments before the contributions** | Chosen. They cover the accounts too |
+
+A member can still withhold its contribution after seeing the others, which gives it one more draw and names it. Under 10 members at most two are faulty, so commitments are optional there, and small scripts keep working.

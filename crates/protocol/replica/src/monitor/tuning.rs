@@ -69,7 +69,7 @@ impl Default for ReplacementTuning {
             write_percent: 400,
             link_check_percent: 50,
             link_failure_count: 2,
-            link_reply_percent: 12,
+            link_reply_percent: 20,
             link_load_percent: 60,
         }
     }

@@ -213,7 +213,7 @@ fn l1_response_delay_is_the_recent_peak_of_ticks_and_writes() {
 #[test]
 fn l6_leader_resigns_only_if_nearly_no_peer_answers_and_the_peers_hear_each_other() {
     for (reply_count, are_peers_timely, expected_ms) in
-        [(3, true, Some(1030)), (4, true, None), (0, false, None)]
+        [(6, true, Some(1030)), (7, true, None), (0, false, None)]
     {
         let mut fixture = Fixture::create_idle();
         let start_ms = fixture.now.monotonic_ms;
