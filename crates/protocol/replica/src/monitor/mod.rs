@@ -247,13 +247,13 @@ impl LeaderMonitor {
         let waits = self.progress.measure_waits(now, observation, (start_ms, counted_ms));
         let deadlines = self.get_deadlines(settings);
         let timeouts = self.tuning.compute_timeouts(&deadlines, observation.quorum_delay_ms);
-        // A lossy link also makes the leader congested, which stops its other timers. A leader
-        // under a high load may read the replies late, and must not spend time on more probes.
-        self.term.is_link_suspected =
-            self.progress.pending_since_ms().is_some_and(|since_ms| {
-                now.since(since_ms.max(resumed_ms)) > timeouts.link_check_ms
-            }) && now.since(observation.timely_reply_ms) > get_probe_timeout_ms(settings)
-                && deadlines.load_ms < timeouts.link_load_ms;
+        // A lossy link also makes the leader congested, which stops its other timers. A backlog or a
+        // high load delays replies on a sound link too, and leaves no time for more probes.
+        let pending_ms = self.progress.pending_since_ms().map_or(0, |since_ms| now.since(since_ms));
+        self.term.is_link_suspected = pending_ms > timeouts.link_check_ms
+            && now.since(observation.timely_reply_ms) > get_probe_timeout_ms(settings)
+            && now.since(resumed_ms) > timeouts.link_start_ms
+            && deadlines.load_ms < timeouts.link_load_ms;
         let backoff_level = self.trials.get_level(self.tuning.prompt_trial_count);
         let is_slow = self.term.slowness.check_waits(&waits, &timeouts, backoff_level, counted_ms);
         let is_unfair = observation.is_leader_unfair

@@ -43,7 +43,8 @@ pub struct ReplacementTuning {
     pub link_check_percent: u64,
     pub link_failure_count: u32,
     pub link_reply_percent: u64,
-    /// L6: the load from which it does not test its link.
+    /// L6: it does not test its link this early in a term or after a pause, or from this load on.
+    pub link_start_percent: u64,
     pub link_load_percent: u64,
 }
 
@@ -70,6 +71,7 @@ impl Default for ReplacementTuning {
             link_check_percent: 50,
             link_failure_count: 2,
             link_reply_percent: 20,
+            link_start_percent: 250,
             link_load_percent: 60,
         }
     }
@@ -91,6 +93,7 @@ pub struct Timeouts {
     pub clock_stopped_ms: u64,
     pub write_ms: u64,
     pub link_check_ms: u64,
+    pub link_start_ms: u64,
     pub link_load_ms: u64,
 }
 
@@ -119,6 +122,7 @@ impl ReplacementTuning {
             clock_stopped_ms: scale(self.clock_stopped_percent),
             write_ms: scale(self.write_percent),
             link_check_ms: scale(self.link_check_percent),
+            link_start_ms: scale(self.link_start_percent),
             link_load_ms: scale(self.link_load_percent),
         }
     }
