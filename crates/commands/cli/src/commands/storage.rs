@@ -7,7 +7,7 @@ use anyhow::Context;
 use indicatif::{ProgressBar, ProgressFinish};
 use serde::Serialize;
 use silverbrook_audit::Bundle;
-use silverbrook_node::{NodeConfig, prove_archived_heights};
+use silverbrook_node::{NodeConfig, NodeError, prove_archived_heights};
 use silverbrook_storage::{self as storage, PrunePolicy, StorageError};
 use silverbrook_types::{EpochHistory, GenesisDescriptor, Height};
 
@@ -177,10 +177,13 @@ fn prove_heights(
     epochs: &EpochHistory,
     archives: &Path,
 ) -> anyhow::Result<u64> {
-    let prove = |progress: storage::Progress| {
-        Ok(prove_archived_heights(config, epochs, archives, progress))
-    };
-    let (height_count, last_height) = run_with_progress(prove)??;
+    let result = run_with_progress(|progress| {
+        match prove_archived_heights(config, epochs, archives, progress) {
+            Err(NodeError::Storage(error)) => Err(error),
+            result => Ok(result),
+        }
+    });
+    let (height_count, last_height) = result??;
     tracing::info!("proved {height_count} heights; the history now ends at height {last_height}");
     Ok(height_count)
 }

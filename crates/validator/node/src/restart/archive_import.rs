@@ -24,19 +24,31 @@ pub fn prove_archived_heights(
     archives: &Path,
     progress: Progress,
 ) -> Result<(u64, Height), NodeError> {
-    let (storage, _) = Storage::open(&config.data_dir, ledger.genesis_root(), Options::default())?;
     let epochs = ledger.copy_through(Epoch(0));
     let stored = StoredLedger::read(&config.data_dir, &epochs)?;
     let (mut state, mut parent) = rebuild_state(config, &epochs, &stored)?;
     let (base_height, mut stored_epoch) = (parent.height, epochs.get_latest().epoch());
     let files = list_archives(archives, &epochs)?;
     let circuits = select_circuits(&epochs)?;
+    let check_continues = |first: Height, last: Height| match first <= last.next() {
+        true => Ok(()),
+        false => Err(StorageError::InvalidQuery(format!(
+            "the history ends at height {last}, but the next archive starts at height {first}; add the \
+             archives between them, or restore a later backup"
+        ))),
+    };
+    // Wrong archives must not create `data_dir`, because a backup is restored only to an empty one.
+    let Some((_, first)) = files.iter().find(|(_, heights)| heights.end > base_height.next())
+    else {
+        return Ok((0, base_height));
+    };
+    check_continues(first.start, base_height)?;
+    let (storage, _) = Storage::open(&config.data_dir, ledger.genesis_root(), Options::default())?;
     for (path, heights) in files {
         if heights.end <= parent.height.next() {
             continue;
-        } else if heights.start > parent.height.next() {
-            return Err(StorageError::Missing { height: parent.height.next() }.into());
         }
+        check_continues(heights.start, parent.height)?;
         let mut reader = ArchiveReader::open(&path, &epochs)?;
         reader.skip_below(parent.height.next())?;
         for finalized in reader {

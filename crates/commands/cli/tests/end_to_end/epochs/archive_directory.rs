@@ -128,16 +128,24 @@ fn restart_keeps_the_heights_that_only_an_archive_holds() {
     let expected = wait_for_height(&workspace, 0, saved_height);
     let directory = configure_archive_directory(&workspace, 0);
     let height = export_history(&workspace, 0, &directory);
+    let export = format!("history export --config {} --output last.archive", format_config_path(0));
+    workspace.expect_json(0, &format!("{export} --from-height {saved_height}"));
     halt_ledger(&workspace, &devnet, saved_height, &[0, 1, 2, 3]);
     assert!(propose_restart(&workspace, 0) < saved_height);
     workspace.expect_error(2, &format_approval(0), "history import --prove-later-heights");
 
     // Validator 1 has no backup, and validator 0 repeats the command.
     delete_data_directories(&devnet, &[1]);
+    let format_import = |index, archive: &str| {
+        let config = format_config_path(index);
+        format!("history import --config {config} --archive {archive} --prove-later-heights")
+    };
+    workspace.expect_error(2, &format_import(1, "last.archive"), "add the archives between them");
+    assert!(!fs::exists(devnet.get_field(1, "data_dir")).unwrap());
     let import = |index| {
-        let flags = format!("--archive {directory} --prove-later-heights");
-        let command = format!("history import --config {} {flags}", format_config_path(index));
-        workspace.expect_json(0, &command)["imported_heights"].as_u64().unwrap()
+        workspace.expect_json(0, &format_import(index, &directory))["imported_heights"]
+            .as_u64()
+            .unwrap()
     };
     let [from_backup, repeated, from_genesis] = [0, 0, 1].map(import);
     assert!(from_backup >= 2);

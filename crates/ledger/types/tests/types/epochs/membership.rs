@@ -102,3 +102,30 @@ fn running_ledger_orders_no_kept_seals() {
     let action = Action::KeepMembership { seals: Vec::new(), validators: None };
     assert_eq!(TestChain::new(4, true).check_by_quorum(vec![action]), Err(ChangeError::Restart));
 }
+
+#[test]
+fn validator_key_is_bound_to_its_draft_except_in_a_restart_of_release_3() {
+    let (chain, admin_key) = (TestChain::new(4, true), derive_key("admin", 0));
+    let mut draft = chain.create_restart(Vec::new(), &admin_key).seal.changes[0].proposal.clone();
+    let (genesis_root, latest) = (chain.epochs.genesis_root(), chain.epochs.get_latest());
+    let accepts_name = |draft: &ChangeProposal, name: &str| {
+        let purpose = chain.create_purpose(name, Authority::Quorum);
+        let key = Box::new(NewValidatorKey::new(&ValidatorKeys::from_seed(&[7; 32]), purpose));
+        let mut actions = draft.actions.clone();
+        actions.push(Action::SetValidatorKey { member: FIRST, key });
+        let change = chain.approve_change(Authority::Quorum, actions, 0..3);
+        latest.descriptor.verify_change(&change, genesis_root).is_ok()
+    };
+    let names = [
+        KeyPurpose::format_draft_name(FIRST, draft.get_signing_digest(genesis_root)),
+        KeyPurpose::format_draft_name(FIRST, Digest::default()),
+        KeyPurpose::format_index_name(FIRST),
+        "m0".into(),
+    ];
+    assert_eq!(
+        names.each_ref().map(|name| accepts_name(&draft, name)),
+        [true, false, false, false]
+    );
+    draft.actions.pop();
+    assert_eq!(names.each_ref().map(|name| accepts_name(&draft, name)), [false, false, true, true]);
+}
