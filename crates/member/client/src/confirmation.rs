@@ -11,7 +11,7 @@ use std::time::Duration;
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use parking_lot::RwLock;
 use silverbrook_api::{ErrorCode, Problem};
-use silverbrook_types::{Epoch, ValidatorIndex};
+use silverbrook_types::ValidatorIndex;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::{CallError, Client, Endpoint};
@@ -232,9 +232,6 @@ impl Client {
             }
         };
         match result {
-            // A build without this route has no seal.
-            Err(CallError::Refused(Problem { code: ErrorCode::NotFound, .. }))
-                if self.epochs().get_latest().epoch() == Epoch(0) => {}
             Ok(()) if kind == AddressKind::Unconfirmed => {}
             result => return result,
         }

@@ -159,11 +159,7 @@ impl InclusionArguments {
                 let path = format!("{}{query}", paths::EVIDENCE_PATH);
                 let post_evidence =
                     async || endpoint.post_bytes(&path, encode(evidence).into()).await;
-                let response = retry_call(self.timeout, post_evidence).await;
-                // An earlier build cannot decode `GenesisAccounts`, but accepts a token.
-                if !has_code(&response, ErrorCode::Malformed) {
-                    result = response;
-                }
+                result = retry_call(self.timeout, post_evidence).await;
             }
             let has_profile = self.ledger.profile.is_some() || self.ledger.cluster.is_some();
             if has_code(&result, ErrorCode::Unauthorized) && has_profile {

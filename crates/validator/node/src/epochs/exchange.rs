@@ -12,7 +12,7 @@ use silverbrook_storage::Storage;
 use silverbrook_types::{
     AddressRecord, CertifiedSeal, Committee, Digest, Epoch, EpochHistory, EpochPage,
     FinalityCertificate, FinalityHeader, Height, SealChain, SealError, Signed, ValidatorIndex,
-    deserialize_or_default, encode,
+    encode,
 };
 use tokio::task::{JoinSet, block_in_place};
 use tokio::time::{Instant, sleep, timeout};
@@ -42,12 +42,7 @@ struct Query {
     address_digest: Digest,
     /// Nobody can ask a validator that has moved, so it tells those that it asks.
     own_record: Option<Signed<AddressRecord>>,
-    /// The epoch that the caller's last restart has ended, and its restart digest. Without one the
-    /// field takes no bytes, so release 2 decodes the query.
-    #[borsh(
-        serialize_with = "serialize_last_restart",
-        deserialize_with = "deserialize_or_default"
-    )]
+    /// The epoch that the caller's last restart has ended, and its restart digest.
     last_restart: Option<(Epoch, Digest)>,
 }
 
@@ -56,13 +51,6 @@ struct Answer {
     latest_epoch: Epoch,
     /// The epoch and the height of the peer's valid seal that contradicts the own chain.
     conflict: Option<(Epoch, Height)>,
-}
-
-fn serialize_last_restart(
-    restart: &Option<(Epoch, Digest)>,
-    writer: &mut impl std::io::Write,
-) -> std::io::Result<()> {
-    restart.map_or(Ok(()), |_| restart.serialize(writer))
 }
 
 impl Membership {
