@@ -47,3 +47,19 @@ it suspended every validator. The header is what the quorum signs, so a validato
   voted within 0.5 s without that allowance. It was removed.
 - The test first expected release 1 to refuse every directory on which release 2 had been launched. Two runs, not counted above, hung because
   the kill came before release 2 had opened it. Release 1 was right to start.
+
+## Lock release 1 out, then import it once
+
+**Problem.** A request of release 1 has no key, so it conflicts with nothing. The gateway indexed keyless transfers continuously, and confirmed that index with a
+quorum before each signature, and still paid a retry that overtook such a request. An opening is in no feed, so its key opened a second account. A deleted
+journal could take a request's keys and leave the request, which the database then vouched for.
+
+**Wrong guess:** that no rule can exclude release 1. It finds its member by the transfer key of genesis, so a rotation of that key excludes it and its held requests.
+
+| Question | Chosen | Rejected |
+| --- | --- | --- |
+| The answer before the rotation | 410, naming the command. The key cannot be checked, and a new key gets the same answer | 503: callers would retry for ever, and nobody would read the message |
+| How far does the import read? | Through the rotation, since release 1 can still send after the first seal | Through the first seal, as before |
+| Pruned heights after the first seal | No gap, as before: every client had to be upgraded by then | A gap, which would refuse the keys without a time for good on a ledger that has long been upgraded |
+| Openings | An account of the member that neither genesis, a lane nor the database explains | Refusing every opening without a UUIDv7 on such a ledger |
+| A database that has lost keys | Each start compares every request with its keys, in time linear in the database | Checking only the journals' lengths, which misses a deleted one. That check stays, for a journal that held whole requests |

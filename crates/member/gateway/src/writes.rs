@@ -219,6 +219,7 @@ pub fn convert_status(gateway: &Gateway, status: KeyStatus) -> Result<Arc<CallRe
         }
         KeyStatus::Resolved(Resolution::Unsent(reason)) => match reason {
             UnsentReason::Backslash => Problem::new(ErrorCode::Malformed, reason),
+            UnsentReason::Release1MayPay => Problem::new(ErrorCode::HistoryPruned, reason),
             UnsentReason::TooManyRefusals => {
                 Problem::new(ErrorCode::Overloaded, reason).with_retry_after(RETRY_AFTER_MS)
             }

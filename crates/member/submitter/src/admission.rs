@@ -12,7 +12,7 @@ use crate::cache::{AcceptedCall, LaneCursor};
 use crate::pending::{CallState, PendingCall};
 use crate::{
     Budget, CallGuard, CallHandle, Resolution, Result, State, Submission, SubmitterError,
-    UnsentReason, sum_amounts,
+    UnsentReason, release1, sum_amounts,
 };
 
 pub(crate) const MIN_CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(2);
@@ -115,6 +115,8 @@ impl State {
             Some(accepted_ms),
         )? {
             Some(Resolution::Pruned)
+        } else if release1::may_still_pay(self, Some(&submission.call)) {
+            Some(Resolution::Unsent(UnsentReason::Release1MayPay))
         } else if submission.extension.has_backslash {
             Some(Resolution::Unsent(UnsentReason::Backslash))
         } else if checked.timestamp_ms > accepted.get_latest_expiry_ms()

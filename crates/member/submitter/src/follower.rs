@@ -186,7 +186,7 @@ impl Follower {
             self.cursor = write.await?;
         }
         if is_caught_up {
-            self.indexer.extend_index(&mut self.cursor).await?;
+            self.indexer.import_operations(&mut self.cursor).await?;
         } else {
             tracing::info!(height = %cursor.height, "reading the member's keys from the ledger");
         }

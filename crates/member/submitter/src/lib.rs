@@ -328,6 +328,9 @@ impl Submitter {
                 accepted_ms,
             )? {
                 true => Some(CallState::Resolved(Resolution::Pruned)),
+                false if release1::may_still_pay(state, call) => {
+                    Some(CallState::Resolved(Resolution::Unsent(UnsentReason::Release1MayPay)))
+                }
                 false => accepted
                     .filter(|call| timestamp_ms > call.get_latest_expiry_ms())
                     .map(|_| CallState::Resolved(Resolution::Expired)),

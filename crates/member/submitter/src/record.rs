@@ -128,6 +128,12 @@ pub enum UnsentReason {
     Backslash,
     #[error("the token's limits exclude too many of its calls; this call changed nothing")]
     TooManyRefusals,
+    #[error(
+        "this key cannot be checked, so nothing is sent: release 1 launched this ledger and pays without \
+         recording keys, until the member's transfer key is replaced. Run `silverbrook rotate-key --key \
+         transfer` once, and then repeat the same key"
+    )]
+    Release1MayPay,
 }
 
 impl Submission {

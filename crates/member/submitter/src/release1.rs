@@ -1,8 +1,9 @@
 //! Release 1 put no key on the ledger, but its transfers are there. A call whose transfers it may have
 //! paid is treated like a key in pruned history, unless that release's own database has their request.
 //!
-//! Its requests execute on upgraded validators too. So the index covers the whole first epoch, before
-//! whose end every client is upgraded.
+//! Its requests execute on upgraded validators too, and conflict with no key. But it finds its member by
+//! the transfer key of genesis, so replacing that key locks it out for good. Until then, no call that it
+//! could make is sent. Afterwards its operations are a fixed set, which each cache imports once.
 
 use std::collections::HashSet;
 use std::ops::RangeInclusive;
@@ -11,42 +12,46 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use silverbrook_api::{Cursor, FeedPage, FeedQuery, Problem, TransferFields, TransferRecord};
-use silverbrook_client::{ClientError, HistoryReader, LaneReader};
+use silverbrook_client::{ClientError, HistoryReader, LaneReader, VerifiedPage};
 use silverbrook_types::limits::{MAX_EXPIRY_MS, MAX_PAGE_ENTRIES};
 use silverbrook_types::{
-    Call, Epoch, Height, Lane, LaneStart, Operation, Reference, RequestId, Transfer, ValidatorIndex,
+    AccountId, Call, Ed25519PublicKey, Epoch, FinalityHeader, Height, Lane, LaneStart, Operation,
+    Outcome, Reference, RequestId, Transfer, ValidatorIndex,
 };
 
 use crate::cache::{Gap, LaneCursor};
-use crate::{PendingCall, Result, State};
+use crate::{Result, State};
 
 const READ_TIMEOUT: Duration = Duration::from_secs(10);
+const TABLE_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// The database in which a gateway of release 1 kept its keys. The caller looks each key up there
 /// first. It may be an old copy, or damaged, or that of one gateway of several.
 pub trait Release1Database: Send + Sync {
-    /// False if the request cannot be read.
+    /// Whether it has the request, and the key of each of its operations.
     fn has_request(&self, id: RequestId) -> bool;
-    /// Differs between copies that have different requests.
+    /// The accounts that those requests have opened.
+    fn get_opened_accounts(&self) -> &[AccountId];
+    /// Differs between copies that have different requests or keys.
     fn get_request_count(&self) -> u64;
     /// The database has every request that its gateway had sent when the ledger was at this height.
     fn get_verified_height(&self) -> Height;
 }
 
-/// Describes the member's transfers without a recorded key, which the cache holds.
+/// Describes the member's operations without a recorded key, which the cache holds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct KeylessIndex {
     /// The index is complete through this height, apart from `gap`.
     height: Height,
     gap: Option<Gap>,
-    last_transfer_ms: Option<u64>,
+    last_use_ms: Option<u64>,
     /// A database or an earlier index covers the heights through this one, if they are pruned.
     covered_height: Height,
     /// Of the database whose requests the index omits.
     database_request_count: u64,
 }
 
-/// Extends a [`KeylessIndex`].
+/// Builds a [`KeylessIndex`].
 pub(crate) struct KeylessIndexer {
     state: Arc<State>,
     feed: HistoryReader,
@@ -81,25 +86,41 @@ pub fn convert_to_release1(call: &Call) -> Option<Vec<Operation>> {
 pub(crate) fn find_last_use_ms(state: &State, call: Option<&Call>) -> Result<Option<u64>> {
     let Some(index) = state.view.borrow().cursor.keyless_index else { return Ok(None) };
     let gap_end_ms = index.gap.map(|gap| gap.end_ms);
-    let Some(call) = call else { return Ok(gap_end_ms.max(index.last_transfer_ms)) };
+    let Some(call) = call else { return Ok(gap_end_ms.max(index.last_use_ms)) };
     let Some(operations) = convert_to_release1(call) else { return Ok(None) };
-    let mut last_use_ms = index.last_transfer_ms;
+    let mut last_use_ms = index.last_use_ms;
     for operation in &operations {
-        last_use_ms = last_use_ms.min(state.cache.read_keyless_use_ms(operation)?);
+        last_use_ms =
+            last_use_ms.min(state.cache.read_keyless_use_ms(operation)?.filter(|&ms| ms > 0));
     }
     Ok(last_use_ms.max(gap_end_ms))
 }
 
-/// Waits until the index has every payment that release 1 has made of `calls`. Its requests end no poll
-/// of the lane, and the validators see no conflict with them.
-pub(crate) async fn wait_for_current_index(state: &State, calls: &[PendingCall]) {
-    let cursor = state.view.borrow().cursor;
-    let may_be_keyless = state.client.genesis().launch_nonce.is_none()
-        && cursor.get_epoch_number() == Epoch(0)
-        && calls.iter().any(|call| convert_to_release1(&call.submission().call).is_some());
-    if may_be_keyless {
-        state.wait_for_confirmation().await;
+/// Whether release 1 may still pay `call`, or any call if it is `None`, without the index showing it.
+pub(crate) fn may_still_pay(state: &State, call: Option<&Call>) -> bool {
+    let Some(index) = state.view.borrow().cursor.keyless_index else { return false };
+    !state.config.ignores_pruned_keys
+        && find_genesis_key(state).is_some()
+        && call.is_none_or(|call| convert_to_release1(call).is_some())
+        && find_lockout_header(state).is_none_or(|lockout| index.height < lockout.height)
+}
+
+/// The key with which release 1 signs for the member. `None` if it has never served the member.
+fn find_genesis_key(state: &State) -> Option<Ed25519PublicKey> {
+    let genesis = state.client.genesis();
+    let member = genesis.members.get(state.signer.member().as_usize())?;
+    genesis.launch_nonce.is_none().then_some(member.transfer_key)
+}
+
+/// The last header of the last epoch in which that key is valid. `None` while it still is.
+fn find_lockout_header(state: &State) -> Option<FinalityHeader> {
+    let (key, mut header) = (find_genesis_key(state)?, None);
+    for epoch in state.client.epochs().iterate_epochs() {
+        let member = epoch.descriptor.get_member(state.signer.member());
+        let is_valid = member.is_ok_and(|member| member.transfer_key == Some(key));
+        header = if is_valid { None } else { header.or(Some(*epoch.committee.start_header())) };
     }
+    header
 }
 
 impl KeylessIndex {
@@ -133,13 +154,13 @@ impl KeylessIndexer {
     /// start of its gap if the validators now have that history.
     pub async fn prepare_index(&self, cursor: &mut LaneCursor) -> Result<()> {
         let (state, database) = (&self.state, self.state.hooks.release1_database.as_deref());
-        if state.client.genesis().launch_nonce.is_some() {
+        if find_genesis_key(state).is_none() {
             return Ok(());
         }
         let mut index = KeylessIndex {
             height: Height(0),
             gap: None,
-            last_transfer_ms: None,
+            last_use_ms: None,
             covered_height: database.map_or(Height(0), Release1Database::get_verified_height),
             database_request_count: database.map_or(0, Release1Database::get_request_count),
         };
@@ -147,10 +168,10 @@ impl KeylessIndexer {
             Some(stored) if stored.database_request_count == index.database_request_count => {
                 index = stored;
             }
-            Some(stored) => index.last_transfer_ms = stored.last_transfer_ms,
+            Some(stored) => index.last_use_ms = stored.last_use_ms,
             None => {
                 let legacy_history = state.cache.read_legacy_keyless_history()?;
-                index.last_transfer_ms = legacy_history.flatten();
+                index.last_use_ms = legacy_history.flatten();
                 if legacy_history.is_some() || database.is_some() {
                     index.covered_height = index.covered_height.max(cursor.legacy_height);
                 }
@@ -166,12 +187,25 @@ impl KeylessIndexer {
         Ok(())
     }
 
-    /// Brings the index to the height of `cursor`, which must be the stored one.
-    pub async fn extend_index(&mut self, cursor: &mut LaneCursor) -> Result<()> {
+    /// Completes the index if release 1 is locked out. `cursor` must be the stored one.
+    pub async fn import_operations(&mut self, cursor: &mut LaneCursor) -> Result<()> {
         let Some(mut index) = cursor.keyless_index else { return Ok(()) };
+        let Some(lockout) = find_lockout_header(&self.state) else { return Ok(()) };
+        let last_height = lockout.height;
+        if index.height < last_height
+            || self.state.cache.read_keyless_use_ms(&Operation::OpenAccount)?.is_none()
+        {
+            // Zero records that every opening has a key.
+            let use_ms =
+                self.has_keyless_opening(last_height).await?.then_some(lockout.timestamp_ms);
+            index.last_use_ms = index.last_use_ms.max(use_ms);
+            self.store_uses(vec![(Operation::OpenAccount, use_ms.unwrap_or(0))], index, cursor)
+                .await?;
+        }
+        // Release 1 reads no result from a later epoch, so pruned heights of those count as unused by it.
         let next_epoch = self.state.client.epochs().get_epoch(Epoch(1));
-        let seal_height = next_epoch.map(|epoch| epoch.committee.start_header().height);
-        let last_height = seal_height.unwrap_or(cursor.height).min(cursor.height);
+        let first_seal_height =
+            next_epoch.map_or(last_height, |epoch| epoch.committee.start_header().height);
         let mut position = Cursor { height: index.height.next(), index: 0 };
         while position.height <= last_height {
             let mut uses = Vec::new();
@@ -186,11 +220,13 @@ impl KeylessIndexer {
                 Err(ClientError::Pruned(Problem { first_height, .. })) => {
                     let kept_height = first_height.filter(|&height| height > position.height);
                     let height = kept_height.unwrap_or(last_height.next()).min(last_height.next());
-                    if height.previous() > index.covered_height {
+                    if height.previous().min(first_seal_height)
+                        > index.covered_height.max(index.height)
+                    {
                         // A validator prunes no batch that may hold an unexpired request.
                         let now_ms = self.lanes[0].reader.read_ledger_time_ms().await?;
                         let after = index.gap.map_or(index.height, |gap| gap.after);
-                        let end_ms = now_ms.saturating_sub(MAX_EXPIRY_MS);
+                        let end_ms = now_ms.saturating_sub(MAX_EXPIRY_MS).min(lockout.timestamp_ms);
                         index.gap = Some(Gap { after: after.max(index.covered_height), end_ms });
                     }
                     Cursor { height, index: 0 }
@@ -198,15 +234,54 @@ impl KeylessIndexer {
                 Err(error) => return Err(error.into()),
             };
             index.height = position.height.previous();
-            index.last_transfer_ms = index.last_transfer_ms.max(uses.last().map(|&(_, ms)| ms));
-            let mut next = *cursor;
-            next.keyless_index = Some(index);
-            let write = self.state.run_blocking(move |state| {
-                state.cache.append_keyless_uses(&uses, &mut next).map(|()| next)
-            });
-            *cursor = write.await?;
+            index.last_use_ms = index.last_use_ms.max(uses.last().map(|&(_, ms)| ms));
+            self.store_uses(uses, index, cursor).await?;
         }
         Ok(())
+    }
+
+    async fn store_uses(
+        &self,
+        uses: Vec<(Operation, u64)>,
+        index: KeylessIndex,
+        cursor: &mut LaneCursor,
+    ) -> Result<()> {
+        let mut next = *cursor;
+        next.keyless_index = Some(index);
+        let write = self.state.run_blocking(move |state| {
+            state.cache.append_keyless_uses(&uses, &mut next).map(|()| next)
+        });
+        write.await.map(|stored| *cursor = stored)
+    }
+
+    /// The feed has only transfers, so this looks for an account of the member that neither genesis, a lane
+    /// nor the database explains.
+    async fn has_keyless_opening(&mut self, min_height: Height) -> Result<bool> {
+        let (client, member) = (&self.state.client, self.state.signer.member());
+        let table = client.get_all_accounts(min_height, TABLE_TIMEOUT).await?;
+        let opened = (0..).zip(table.accounts()).skip(client.genesis().account_count as usize);
+        let own = opened.filter(|(_, account)| account.owner == member);
+        let mut unexplained: HashSet<_> = own.map(|(id, _)| AccountId(id)).collect();
+        for account in
+            self.state.hooks.release1_database.iter().flat_map(|it| it.get_opened_accounts())
+        {
+            unexplained.remove(account);
+        }
+        for lane in &mut self.lanes {
+            let mut after = Height(0);
+            while !unexplained.is_empty() && after < table.certificate().statement.height {
+                let VerifiedPage { page, header } = lane.read_kept_page(after).await?;
+                let calls =
+                    page.links.iter().flat_map(|link| &link.entries).flat_map(|it| &it.calls);
+                for outcome in calls.flat_map(|call| &call.outcomes) {
+                    if let Outcome::Opened(account) = outcome {
+                        unexplained.remove(account);
+                    }
+                }
+                after = header.height;
+            }
+        }
+        Ok(!unexplained.is_empty())
     }
 
     /// `None` unless release 1 may have paid `record` under a key of which this host has no record.
@@ -246,22 +321,27 @@ impl KeyedRequests {
     /// False also if the lane's link of `height`, which the client has verified, is pruned.
     async fn has_request(&mut self, height: Height, id: RequestId) -> Result<bool> {
         while !self.heights.contains(&height) {
-            let start = LaneStart { after: height.previous(), since_ms: self.since_ms };
+            let verified = self.read_kept_page(height.previous()).await?;
+            let requests = verified.page.links.iter().flat_map(|link| &link.entries);
+            self.ids = requests.map(|request| request.id).collect();
+            self.heights = height..=verified.header.height;
+        }
+        Ok(self.ids.contains(&id))
+    }
+
+    /// Skips the links that are pruned.
+    async fn read_kept_page(&mut self, after: Height) -> Result<VerifiedPage> {
+        loop {
+            let start = LaneStart { after, since_ms: self.since_ms };
             match self.reader.read_page(start, Duration::ZERO).await {
-                Ok(verified) => {
-                    let requests = verified.page.links.iter().flat_map(|link| &link.entries);
-                    self.ids = requests.map(|request| request.id).collect();
-                    self.heights = height..=verified.header.height;
-                }
                 Err(ClientError::Pruned(Problem { min_since_ms: Some(since_ms), .. }))
                     if since_ms > self.since_ms =>
                 {
                     // A false claim must not hide the links that are still to come.
                     self.since_ms = since_ms.min(self.reader.read_ledger_time_ms().await? + 1);
                 }
-                Err(error) => return Err(error.into()),
+                result => return Ok(result?),
             }
         }
-        Ok(self.ids.contains(&id))
     }
 }

@@ -9,13 +9,12 @@ use silverbrook_client::{
     Completion, GroupReceiver, MAX_REQUESTS_IN_FLIGHT, SavedOperations, get_unix_time_ms,
 };
 use silverbrook_types::limits::{KEY_WINDOW_MS, MAX_EXPIRY_MS, MAX_REQUEST_CALLS};
-use silverbrook_types::{KeyDigest, Lane, RequestId, SignedRequest};
+use silverbrook_types::{KeyDigest, Lane, RequestId};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, interval_at, sleep, sleep_until, timeout};
 
 use crate::cache::LaneCursor;
-use crate::release1::wait_for_current_index;
 use crate::{Annotation, Budget, CallRecord, PendingCall, Resolution, Result, State, sum_amounts};
 
 /// Least time before a request is replaced without a proof that it cannot be ordered.
@@ -140,7 +139,6 @@ async fn send_request(
 ) -> Result<()> {
     // A request with an expiry from a wrong clock could be ordered long after its caller gave up.
     state.quorum.wait_for_correct_clock(state.config.expiry).await;
-    wait_for_current_index(state, calls).await;
     let mut views = state.view.subscribe();
     let view = views.wait_for(|view| view.is_caught_up).await.map(|view| *view);
     let checked = view.expect("`state` holds the sender").cursor;
@@ -164,8 +162,7 @@ async fn send_request(
     request_ids.push(signed.request.key.id);
     let guards = calls.iter().map(|call| &call.submission().extension.guard);
     let row_keys: HashSet<_> = guards.flat_map(|guard| &guard.row_keys).copied().collect();
-    let guarded = (!row_keys.is_empty()).then(|| signed.clone());
-    let row_conflict = async { wait_for_row_conflict(state, &guarded?, row_keys, checked).await };
+    let row_conflict = wait_for_row_conflict(state, row_keys, checked);
 
     let mut sending = std::pin::pin!(async {
         match state.client.submit_request(signed, 2 * state.config.expiry).await {
@@ -270,18 +267,14 @@ async fn find_row_conflicts(
     results.into_iter().map(|result| result.ok()).collect()
 }
 
-/// Completes once the cache has reached a call of the lane `rows` that excludes `request`. `None` if the
+/// Completes once the cache has reached a call of the lane `rows` with one of `row_keys`. `None` if the
 /// lane cannot be read.
 async fn wait_for_row_conflict(
     state: &State,
-    request: &SignedRequest,
     row_keys: HashSet<KeyDigest>,
     checked: LaneCursor,
 ) -> Option<()> {
     let height = state.find_row_key(row_keys, checked.height, None).await.ok()??;
-    while !state.client.confirm_exclusion(request).await {
-        sleep(MIN_SIGNING_INTERVAL).await;
-    }
     state.wait_for_height(height).await;
     Some(())
 }

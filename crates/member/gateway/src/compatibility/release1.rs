@@ -1,7 +1,7 @@
 //! The database in which release 1 kept idempotency keys. Those keys are not on the ledger, so it
 //! remains their only record. Nothing is added to it but the results of its unresolved requests.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::io::ErrorKind;
 use std::ops::Range;
 use std::path::Path;
@@ -18,7 +18,7 @@ use silverbrook_submitter::{
     CallRecord, IdempotencyKey, MAX_CACHED_FILES, Release1Database, Resolution, convert_to_release1,
 };
 use silverbrook_types::{
-    Call, ContentDigest, Digest, Height, Outcome, RequestId, SignedRequest, encode,
+    AccountId, Call, ContentDigest, Digest, Height, Outcome, RequestId, SignedRequest, encode,
 };
 use tokio::sync::SetOnce;
 use uuid::Uuid;
@@ -52,8 +52,12 @@ pub struct Release1Store {
     /// The ids of requests without a resolution.
     pending: Keyspace,
     metadata: Keyspace,
-    /// If so, a stored request may have lost its keys.
+    /// If so, it may lack whole requests, or the keys of recent ones.
     is_damaged: bool,
+    /// The stored requests that may have executed, and lack the key of an operation.
+    incomplete_ids: HashSet<RequestId>,
+    /// By the other requests.
+    opened_accounts: Vec<AccountId>,
     request_count: u64,
     verified_height: Height,
     /// Each is set once its request's resolution is stored, or is known to be pruned.
@@ -104,7 +108,9 @@ impl Release1Store {
         check_watermark(directory, request_count)?;
         let completions =
             pending.iter().map(|entry| Ok((decode_value(&entry.key()?)?, SetOnce::new())));
-        Ok(Some(Self {
+        let mut store = Self {
+            incomplete_ids: HashSet::new(),
+            opened_accounts: Vec::new(),
             completions: completions.collect::<Result<_>>()?,
             opaque_locations: open("opaque_locations")?,
             timestamped_locations: open("timestamped_locations")?,
@@ -116,7 +122,42 @@ impl Release1Store {
             pending,
             metadata,
             database,
-        }))
+        };
+        store.check_requests()?;
+        Ok(Some(store))
+    }
+
+    /// Each keyspace is flushed on its own, so a lost journal can take a request's keys and leave the request.
+    fn check_requests(&mut self) -> Result<()> {
+        let mut keyed_counts = HashMap::<RequestId, usize>::new();
+        for entry in self.opaque_locations.iter().chain(self.timestamped_locations.iter()) {
+            let Location { request_id, range, .. } = decode_value(&entry.value()?)?;
+            *keyed_counts.entry(request_id).or_default() += range.len();
+        }
+        // Release 1 itself deleted the keys and requests below its horizon.
+        let (horizon_ms, mut stored_count) = (self.read_horizon_ms()?, 0);
+        for entry in self.requests.iter() {
+            let SignedRequest { request, .. } = decode_value(&entry.value()?)?;
+            let id = request.key.id;
+            let is_complete = keyed_counts.get(&id) == Some(&request.operations.len());
+            match read_value(&self.resolutions, &id.0)? {
+                // A retry has moved its keys to another request.
+                Some(StoredResolution::Expired) => {}
+                _ if !is_complete => {
+                    self.incomplete_ids.insert(id);
+                    self.is_damaged |= horizon_ms == 0;
+                }
+                Some(StoredResolution::Saved { outcomes, .. }) => {
+                    self.opened_accounts.extend(outcomes.into_iter().filter_map(|outcome| {
+                        if let Outcome::Opened(account) = outcome { Some(account) } else { None }
+                    }));
+                }
+                None => {}
+            }
+            stored_count += 1;
+        }
+        self.is_damaged |= horizon_ms == 0 && stored_count < self.request_count;
+        Ok(())
     }
 
     /// A UUIDv7 key below this time may have been used although it is not stored.
@@ -214,13 +255,20 @@ impl Release1Store {
 }
 
 impl Release1Database for Release1Store {
-    /// A request was stored atomically with its keys.
     fn has_request(&self, id: RequestId) -> bool {
-        !self.is_damaged && self.requests.contains_key(id.0).unwrap_or(false)
+        !self.incomplete_ids.contains(&id) && self.requests.contains_key(id.0).unwrap_or(false)
+    }
+
+    fn get_opened_accounts(&self) -> &[AccountId] {
+        &self.opened_accounts
     }
 
     fn get_request_count(&self) -> u64 {
-        if self.is_damaged { 0 } else { self.request_count }
+        if self.is_damaged {
+            0
+        } else {
+            self.request_count.saturating_sub(self.incomplete_ids.len() as u64)
+        }
     }
 
     fn get_verified_height(&self) -> Height {
@@ -294,26 +342,34 @@ mod tests {
     use super::*;
 
     /// Stores a request in a table, its key only in the older of two journals, and its count in the newer.
-    fn create_database(directory: &Path, id: RequestId) {
+    fn create_database(directory: &Path, request: &SignedRequest) {
+        let id = request.request.key.id;
         let database = Database::builder(directory.join(DATABASE_DIRECTORY)).open().unwrap();
         let open = |name| database.keyspace(name, KeyspaceCreateOptions::default).unwrap();
         let requests = open("requests");
-        requests.insert(id.0, []).unwrap();
+        requests.insert(id.0, encode(request)).unwrap();
         open("opaque_locations").insert("trade", encode(&([0_u8; 16], id, 0_u32..1))).unwrap();
-        (0..16_000_u32).for_each(|index| requests.insert(index.to_be_bytes(), [1; 4_000]).unwrap());
+        let filler = open("filler");
+        (0..16_000_u32).for_each(|index| filler.insert(index.to_be_bytes(), [1; 4_000]).unwrap());
+        filler.rotate_memtable_and_wait().unwrap();
         requests.rotate_memtable_and_wait().unwrap();
         open("metadata").insert("request count", encode(&1_u64)).unwrap();
         std::fs::write(directory.join(WATERMARK_FILE), encode(&1_u64)).unwrap();
         assert_eq!(database.journal_count(), 2);
     }
 
-    #[test]
-    fn database_does_not_vouch_for_a_request_whose_key_was_in_a_damaged_journal() {
-        for is_damaged in [false, true] {
-            let (directory, id) = (tempfile::tempdir().unwrap(), RequestId([7; 16]));
-            create_database(directory.path(), id);
-            if is_damaged {
-                let path = directory.path().join("database/0.jnl");
+    #[tokio::test]
+    async fn database_does_not_vouch_for_a_request_whose_key_was_in_a_damaged_or_deleted_journal() {
+        let (.., signer) = start_ledger([Behaviour::Honest; 4]).await;
+        let request =
+            signer.sign_request(vec![create_transfer(5, false)], Duration::from_secs(3)).unwrap();
+        for (is_damaged, is_deleted) in [(false, false), (true, false), (true, true)] {
+            let (directory, id) = (tempfile::tempdir().unwrap(), request.request.key.id);
+            create_database(directory.path(), &request);
+            let path = directory.path().join("database/0.jnl");
+            if is_deleted {
+                std::fs::remove_file(path).unwrap();
+            } else if is_damaged {
                 let mut journal = std::fs::File::options().write(true).open(path).unwrap();
                 std::io::Write::write_all(&mut journal, &[0; 64]).unwrap();
             }

@@ -5,9 +5,10 @@ use silverbrook_cli_support::keys::{KeyKind, read_key_file};
 use silverbrook_client::{Client, Completion, DEFAULT_EXPIRY, RequestSigner};
 use silverbrook_types::{AccountId, Amount, Operation, Transfer, TransferKey};
 
-use super::Fixtures;
+use super::{Fixtures, lock_out_release_1};
+use crate::gateway::held_request::HeldRequest;
 use crate::gateway::{CREATE, RESTART, start_gateway};
-use crate::harness::{Devnet, Workspace, lock_machine};
+use crate::harness::{Devnet, Workspace, lock_machine, wait_until};
 
 /// Pays 3 from account 0 to account 2 with the reference 7003, as a gateway of release 1 does.
 fn pay_without_key(workspace: &Workspace, devnet: &Devnet) {
@@ -30,6 +31,7 @@ fn pay_without_key(workspace: &Workspace, devnet: &Devnet) {
 fn only_a_call_that_release_1_may_have_paid_is_refused() {
     let (_machine, Fixtures { workspace, .. }) = (lock_machine(), Fixtures::copy());
     let _devnet = workspace.start_devnet("--accounts-file accounts.csv");
+    lock_out_release_1(&workspace);
     let transfer = "transfer --cluster net --from 0 --to 2 --amount 3 --timeout 300";
     workspace.expect_error(1, &format!("{transfer} --key trade-1 --reference 7001"), "release 1");
     workspace.expect_json(0, &format!("{transfer} --key trade-2 --reference 7002"));
@@ -50,6 +52,8 @@ fn only_a_call_that_release_1_may_have_paid_is_refused() {
 fn database_of_release_1_does_not_vouch_for_a_request_that_it_lacks() {
     let (_machine, Fixtures { workspace, .. }) = (lock_machine(), Fixtures::copy());
     let devnet = workspace.start_devnet("--accounts-file accounts.csv");
+    pay_without_key(&workspace, &devnet);
+    lock_out_release_1(&workspace);
     let (_process, caller) = start_gateway(&workspace, RESTART);
     let post_key = |key, reference| {
         let transfer = json!({ "from": 0, "to": 2, "amount": "3", "reference": reference });
@@ -57,11 +61,9 @@ fn database_of_release_1_does_not_vouch_for_a_request_that_it_lacks() {
     };
     assert_eq!(post_key("trade-1", "7001")["code"], "history_pruned");
     assert_eq!(post_key("trade-2", "7002")["results"][0]["status"], "applied");
-
-    pay_without_key(&workspace, &devnet);
     assert_eq!(post_key("trade-3", "7003")["code"], "history_pruned");
     workspace.write_file("rows.csv", "from,to,amount,reference\n0,2,3,7004\n");
-    workspace.expect_json(0, "submit --cluster net --transfers rows.csv --timeout 300");
+    workspace.expect_json(0, "submit --cluster net --transfers rows.csv --repeat --timeout 300");
     for (key, reference) in [("equal-to-key", "7002"), ("equal-to-row", "7004")] {
         assert_eq!(post_key(key, reference)["results"][0]["status"], "applied");
     }
@@ -90,9 +92,7 @@ fn key_that_the_preview_paid_under_a_daily_limit_is_a_conflict_for_other_tokens(
     assert!(first["height"].as_u64().unwrap() < second["height"].as_u64().unwrap());
 }
 
-/// Known failure: the request of release 1 has no key by which the ledger could exclude it.
 #[test]
-#[should_panic(expected = "paid twice")]
 fn retry_that_overtakes_a_request_of_release_1_pays_once() {
     let (_machine, Fixtures { workspace, .. }) = (lock_machine(), Fixtures::copy());
     let devnet = workspace.start_devnet("--accounts-file accounts.csv");
@@ -101,20 +101,44 @@ fn retry_that_overtakes_a_request_of_release_1_pays_once() {
     let retry = caller.post_json("/v1/transfers", "trade-3", json!({ "transfers": [transfer] }));
     pay_without_key(&workspace, &devnet);
     assert_ne!(retry["results"][0]["status"], "applied", "paid twice");
+    assert!(retry["detail"].as_str().unwrap().contains("rotate-key --key transfer"), "{retry}");
+    let transfer = json!({ "from": 0, "to": 2, "amount": "3", "reference": "INV-7003" });
+    let result = caller.post_json("/v1/transfers", "text", json!({ "transfers": [transfer] }));
+    assert_eq!(result["results"][0]["status"], "applied", "{result}");
 }
 
-/// Known failure: the index of release 1's operations is built from the feed, which has only transfers.
 #[test]
-#[should_panic(expected = "opened a second account")]
+fn request_of_release_1_does_not_execute_after_the_rotation_and_its_retry_pays() {
+    let (_machine, Fixtures { workspace, .. }) = (lock_machine(), Fixtures::copy());
+    let devnet = workspace.start_devnet("--accounts-file accounts.csv");
+    let held = HeldRequest::sign_without_key(&workspace, &devnet);
+    lock_out_release_1(&workspace);
+    let (_process, caller) = start_gateway(&workspace, RESTART);
+    let transfer = json!({ "from": 0, "to": 1, "amount": HeldRequest::AMOUNT.to_string() });
+    let retry = caller.post_json("/v1/transfers", "trade-3", json!({ "transfers": [transfer] }));
+    assert_eq!(retry["results"][0]["status"], "applied", "{retry}");
+    assert!(!held.try_execute(), "paid twice");
+    // The database explains the only opening of release 1.
+    let opened = caller.post_json("/v1/accounts", "second", "");
+    assert!(opened["results"][0]["account"].is_u64(), "{opened}");
+}
+
+#[test]
 fn key_with_which_release_1_opened_an_account_opens_no_other() {
-    let (_machine, Fixtures { workspace, expected, .. }) = (lock_machine(), Fixtures::copy());
+    let (_machine, Fixtures { workspace, .. }) = (lock_machine(), Fixtures::copy());
     let _devnet = workspace.start_devnet("--accounts-file accounts.csv");
     std::fs::remove_dir_all(workspace.get_path("data")).unwrap();
-    let (_process, caller) = start_gateway(&workspace, CREATE);
-    let retry = caller.post_json("/v1/accounts", "open", "");
-    let is_first_result = retry["results"] == expected["opened"]["results"];
-    assert!(
-        is_first_result || retry["code"] == "history_pruned",
-        "opened a second account: {retry}"
-    );
+    let expect_refusal = || {
+        let (process, caller) = start_gateway(&workspace, CREATE);
+        let retry = caller.post_json("/v1/accounts", "open", "");
+        assert_eq!(retry["code"], "history_pruned", "opened a second account: {retry}");
+        (process, caller)
+    };
+    drop(expect_refusal());
+    lock_out_release_1(&workspace);
+    let (_process, caller) = expect_refusal();
+    wait_until("a later UUIDv7 opens an account", || {
+        let result = caller.post_json("/v1/accounts", &uuid::Uuid::now_v7().to_string(), "");
+        result["results"][0]["account"].is_u64()
+    });
 }

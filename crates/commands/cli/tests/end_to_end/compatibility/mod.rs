@@ -112,6 +112,16 @@ fn copy_tree(source: &Path, target: &Path) {
     }
 }
 
+/// The first change registers the admin key, which then replaces member 0's transfer key.
+fn lock_out_release_1(workspace: &Workspace) {
+    for key in ["admin", "transfer"] {
+        workspace.expect_json(
+            0,
+            &format!("rotate-key --cluster net --member 0 --key {key} --timeout 300"),
+        );
+    }
+}
+
 fn open_storage(workspace: &Workspace, options: Options) -> (EpochHistory, Storage) {
     let genesis: GenesisDescriptor =
         serde_json::from_str(&workspace.read_file("net/genesis.json")).unwrap();

@@ -7,7 +7,7 @@ use silverbrook_ceremony::first_start::RecoveryMarker;
 use silverbrook_storage::{ApprovalLog, Options, Storage, verify_archive};
 use silverbrook_types::{Epoch, Height, ValidatorIndex};
 
-use super::{Fixtures, SUBMIT, assert_contains, list_versions, open_storage};
+use super::{Fixtures, SUBMIT, assert_contains, list_versions, lock_out_release_1, open_storage};
 use crate::epochs::{CLUSTER, submit_transfer};
 use crate::gateway::tokens::add_token;
 use crate::gateway::{RESTART, start_gateway};
@@ -217,6 +217,7 @@ fn rows_of_a_release_1_journal_are_paid_after_a_restart_has_discarded_them() {
     let workspace = &fixtures.workspace;
     discard_heights_of_release_1(workspace);
     let _devnet = workspace.start_devnet("--accounts-file accounts.csv");
+    lock_out_release_1(workspace);
     // The index follows the restart before it meets the journal.
     workspace.expect_json(0, &format!("transfer {CLUSTER} --from 0 --to 3 --amount 9 --key first"));
     let get_balance = || {
@@ -235,6 +236,7 @@ fn key_of_a_gateway_of_release_1_is_paid_once_after_a_restart_has_discarded_it()
     let (_machine, Fixtures { workspace, expected, .. }) = (lock_machine(), Fixtures::copy());
     discard_heights_of_release_1(&workspace);
     let _devnet = workspace.start_devnet("--accounts-file accounts.csv");
+    lock_out_release_1(&workspace);
     let (_process, caller) = start_gateway(&workspace, RESTART);
     caller.wait_until_ready();
     let lookup = caller.get_json("/v1/submissions/open?wait_ms=60000");
@@ -245,12 +247,13 @@ fn key_of_a_gateway_of_release_1_is_paid_once_after_a_restart_has_discarded_it()
     assert_eq!(first, second);
 }
 
-/// The token may not open an account, so the gateway only looks the key up, as it does for a run.
+/// The token may not open an account, so the gateway sends no call for it.
 #[test]
 fn discarded_call_of_release_1_does_not_get_the_result_of_a_later_use_of_its_key() {
     let (_machine, Fixtures { workspace, .. }) = (lock_machine(), Fixtures::copy());
     discard_heights_of_release_1(&workspace);
     let _devnet = workspace.start_devnet("--accounts-file accounts.csv");
+    lock_out_release_1(&workspace);
     let token = add_token(&workspace, "desk --accounts 0");
     let (_process, mut caller) =
         start_gateway(&workspace, &format!("{RESTART} --tokens tokens.toml"));

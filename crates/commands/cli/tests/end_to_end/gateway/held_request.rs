@@ -26,6 +26,17 @@ impl HeldRequest {
         Self::sign_with_key(workspace, devnet, &key.parse().unwrap(), checked_height, lifetime_ms)
     }
 
+    /// As release 1 does.
+    pub fn sign_without_key(workspace: &Workspace, devnet: &Devnet) -> Self {
+        let mut held = Self::sign(workspace, devnet, "unused", Height(0), 110_000);
+        let request = Request { extension: None, ..held.1.request };
+        held.1 = request.sign(
+            held.0.committee().genesis_root(),
+            &TransferKey::from_seed(&read_seed(workspace)),
+        );
+        held
+    }
+
     pub fn sign_with_key(
         workspace: &Workspace,
         devnet: &Devnet,
@@ -37,8 +48,7 @@ impl HeldRequest {
         let genesis = serde_json::from_str(&workspace.read_file("net/genesis.json")).unwrap();
         let urls = [0, 1, 2, 3].map(|index| devnet.get_field(index, "api_url").to_owned());
         let client = Client::new(genesis, &urls).unwrap();
-        let path = workspace.get_path("net/validator-0/transfer.key");
-        let seed = read_key_file(&path, KeyKind::Transfer).unwrap();
+        let seed = read_seed(workspace);
         let signer = RequestSigner::new(&client, TransferKey::from_seed(&seed)).unwrap();
         let (from, to, amount) = (AccountId(0), AccountId(1), Amount(Self::AMOUNT));
         let transfer = Transfer { from, to, amount, reference: 0, linked: false };
@@ -59,4 +69,8 @@ impl HeldRequest {
         });
         matches!(completion, Completion::Saved(_))
     }
+}
+
+fn read_seed(workspace: &Workspace) -> [u8; 32] {
+    read_key_file(&workspace.get_path("net/validator-0/transfer.key"), KeyKind::Transfer).unwrap()
 }

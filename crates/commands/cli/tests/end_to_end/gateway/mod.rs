@@ -4,7 +4,7 @@ mod access;
 mod bodies;
 mod exactly_once;
 mod heights;
-mod held_request;
+pub mod held_request;
 mod month_end;
 mod open_calls;
 mod refusals;

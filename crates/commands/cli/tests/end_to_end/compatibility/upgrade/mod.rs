@@ -10,7 +10,7 @@ use rustix::process::Signal;
 use serde_json::{Value, json};
 
 use self::stored_state::{Stage, StoredStates};
-use super::{assert_contains, copy_tree, get_fixture_directory, list_versions};
+use super::{assert_contains, copy_tree, get_fixture_directory, list_versions, lock_out_release_1};
 use crate::harness::{Process, Workspace, find_free_ports, lock_machine, wait_until};
 
 const VALIDATOR_COUNT: usize = 4;
@@ -52,13 +52,7 @@ fn resume_unfinalized_ledger(version: u16) {
     let mut validators = Vec::from([0, 3, 1].map(start));
     submit_transfer(&workspace);
     validators.push(start(2));
-    // The online keys register the admin key, which then replaces one of them.
-    for key in ["admin", "transfer"] {
-        workspace.expect_json(
-            0,
-            &format!("rotate-key --cluster net --member 0 --key {key} --timeout 300"),
-        );
-    }
+    lock_out_release_1(&workspace);
     audit_ledger(&workspace);
     check_ledger(&workspace, validators, &stored, Stage::Certified);
 }
