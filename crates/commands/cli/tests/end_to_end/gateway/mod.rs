@@ -139,6 +139,10 @@ impl Caller {
         RUNTIME.block_on(retry_call(self.create_post(path, key, body))).unwrap()
     }
 
+    pub fn post_once(&self, path: &str, key: &str, body: impl ToString) -> Value {
+        send_once(self.create_post(path, key, body))
+    }
+
     fn post_transfers(&self, key: &str, body: impl ToString) -> Value {
         self.post_json("/v1/transfers", key, body)
     }

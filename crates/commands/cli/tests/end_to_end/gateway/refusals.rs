@@ -28,7 +28,7 @@ fn replace_token(workspace: &Workspace, caller: &mut Caller, limits: &str) {
 }
 
 fn post_without_waiting(caller: &Caller, key: &str, amount: u64) -> Value {
-    send_once(caller.create_post("/v1/transfers?wait_ms=0", key, create_body(0, 1, amount)))
+    caller.post_once("/v1/transfers?wait_ms=0", key, create_body(0, 1, amount))
 }
 
 /// The first answer is final, and no page lists the refusal.

@@ -28,11 +28,11 @@ const PAYMENT_REFERENCES: Range<u64> = 1_000_000..1_000_040;
 const MAX_FIXTURE_HEIGHT: u64 = 2;
 
 /// A ledger of an earlier release under load.
-struct Run {
-    bench: Process,
-    validators: Vec<Process>,
-    workspace: Workspace,
-    rng: StdRng,
+pub(super) struct Run {
+    pub bench: Process,
+    pub validators: Vec<Process>,
+    pub workspace: Workspace,
+    pub rng: StdRng,
 }
 
 /// Even seeds kill every validator before the first upgrade. Odd ones upgrade one at a time, so that
@@ -40,8 +40,8 @@ struct Run {
 #[test]
 #[ignore = "needs the binary of an earlier release"]
 fn ledgers_of_an_earlier_release_survive_kills_and_upgrades_in_random_order() {
-    let (_machine, first_seed) = (lock_machine(), read_variable("FIRST_SEED").unwrap_or(0u64));
-    for seed in (first_seed..).take(read_variable("SEED_COUNT").unwrap_or(10)) {
+    let _machine = lock_machine();
+    for seed in iterate_seeds() {
         let mut run = Run::start(seed);
         let mut stored = StoredStates::default();
         wait_for_height(&run.workspace, 1);
@@ -132,7 +132,7 @@ fn try_kill_at_every_stage(version: u16) -> Option<(Workspace, StoredStates)> {
 }
 
 impl Run {
-    fn start(seed: u64) -> Self {
+    pub fn start(seed: u64) -> Self {
         let workspace = Workspace::new();
         let start_command = |arguments: &str| start_old_release(&workspace, arguments);
         let port = read_variable("BASE_PORT")
@@ -160,14 +160,14 @@ impl Run {
         }
     }
 
-    fn shuffle_indices(&mut self) -> Vec<usize> {
+    pub fn shuffle_indices(&mut self) -> Vec<usize> {
         let mut indices = Vec::from_iter(0..VALIDATOR_COUNT);
         indices.shuffle(&mut self.rng);
         indices
     }
 
     /// Chooses the time of the next fault. A third of the delays are zero.
-    fn sleep_randomly(&mut self, max_delay_ms: u64) {
+    pub fn sleep_randomly(&mut self, max_delay_ms: u64) {
         let delay_ms =
             self.rng.random_range(0..max_delay_ms * 3 / 2).saturating_sub(max_delay_ms / 2);
         std::thread::sleep(Duration::from_millis(delay_ms));
@@ -179,7 +179,11 @@ fn wait_for_height(workspace: &Workspace, height: u64) {
     start_old_release(workspace, &balance).expect_json(0);
 }
 
-fn start_old_release(workspace: &Workspace, arguments: &str) -> Process {
+pub(super) fn iterate_seeds() -> impl Iterator<Item = u64> {
+    (read_variable("FIRST_SEED").unwrap_or(0)..).take(read_variable("SEED_COUNT").unwrap_or(10))
+}
+
+pub(super) fn start_old_release(workspace: &Workspace, arguments: &str) -> Process {
     let binary: String = read_variable("OLD_BINARY").expect("OLD_BINARY is unset");
     workspace.start_process([binary.as_str()].into_iter().chain(arguments.split(' ')))
 }
