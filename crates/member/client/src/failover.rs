@@ -22,6 +22,8 @@ pub(crate) const MIN_HEDGE_DELAY: Duration = Duration::from_millis(700);
 /// Later hedges are spaced further apart, up to this, because a stalled ledger gains nothing from them.
 const MAX_HEDGE_INTERVAL: Duration = Duration::from_secs(16);
 const MAX_CONCURRENT_ATTEMPTS: usize = 4;
+/// A submission to an unresponsive validator goes to this many others at once, since a third may be faulty.
+const SUBSTITUTE_COUNT: usize = MAX_CONCURRENT_ATTEMPTS - 1;
 /// The calls of a client that hedge at once. More would take the CPU that it needs for the responses.
 pub(crate) const MAX_HEDGING_CALLS: usize = 2_048;
 /// A validator that has not responded this long after another did is suspended.
@@ -39,7 +41,7 @@ pub(crate) struct Schedule<'a> {
     /// `timeout` pauses for up to this long while a long response arrives.
     pub(crate) max_download_time: Duration,
     pub(crate) first_hedge_delay: Duration,
-    /// A call that is outstanding for this long makes the route prefer the next validator.
+    /// A call that is outstanding for this long makes the route leave any validator but its own.
     pub(crate) slow_threshold: Duration,
     /// For a submission: the route moves on only this long after `slow_threshold`, and its other
     /// submissions then hedge at once. An earlier receipt cannot be due to the hedge, so the whole
@@ -127,6 +129,8 @@ impl Client {
         F: Future<Output = Result<Option<T>, CallError>> + Send + 'static,
     {
         let (route, suspensions) = (&self.route, &self.shared.suspensions);
+        route.check_own_deadline(suspensions);
+        self.start_failback();
         let start = Instant::now();
         let mut deadline = std::pin::pin!(sleep(schedule.timeout));
         let mut attempts = Attempts(Vec::new());
@@ -137,9 +141,11 @@ impl Client {
         let mut skip_at =
             Some(start + schedule.slow_threshold + schedule.skip_delay.unwrap_or_default());
         let mut backoff = MIN_RETRY_DELAY;
-        // The newest attempt's validator and start time, until it is found unresponsive.
+        // The own or else the newest attempt's validator, and its start, until it is found unresponsive.
         let mut watched = None;
         let mut substitute = None;
+        // The attempts that follow the substitute's without a delay.
+        let mut immediate_count = 0;
         let mut failures = Failures::default();
         let mut queued_entry = schedule.backlog_entry.filter(|entry| entry.is_queued());
         // Later requests may yet overtake this one, which shows by the time of its first hedge.
@@ -147,6 +153,7 @@ impl Client {
         // The first hedge and the move of the route are timed from this.
         let mut timed_from = start;
         let mut hedge_permit = None;
+        let mut is_own_overdue = false;
         let mut download_time = Duration::ZERO;
         let mut compare_at = start + COMPARISON_INTERVAL;
         let has_route_moved = |attempts: &Attempts<_>| {
@@ -191,7 +198,9 @@ impl Client {
                 if let Some(validator) =
                     substitute.or_else(|| route.select_validator(suspensions, is_excluded))
                 {
-                    watched = Some((validator, Instant::now()));
+                    if watched.is_none_or(|(other, _)| !route.is_own(other)) {
+                        watched = Some((validator, Instant::now()));
+                    }
                     let attempt =
                         self.clone().call_validator(validator, last_error.clone(), call.clone());
                     let download = Download::default();
@@ -205,12 +214,21 @@ impl Client {
                     0 => schedule.first_hedge_delay,
                     _ => schedule.slow_threshold * (1 << (hedge_count - 1).min(4)),
                 };
-                launch_at = Instant::now() + interval.min(MAX_HEDGE_INTERVAL);
+                launch_at = Instant::now();
+                match immediate_count {
+                    0 => launch_at += interval.min(MAX_HEDGE_INTERVAL),
+                    _ => immediate_count -= 1,
+                }
             }
             tokio::select! {
                 biased;
                 (validator, result) = attempts.wait_for_next() => match result {
                     Ok(value) => {
+                        if is_own_overdue && attempts.0.iter().any(|attempt| route.is_own(attempt.0)) {
+                            // It may finalize the same height slightly later.
+                            let delay = schedule.skip_delay.unwrap_or_default();
+                            route.set_own_deadline(Some(Instant::now() + delay));
+                        }
                         self.suspend_silent_validators(attempts, start + schedule.first_hedge_delay, skip_at);
                         return Ok(value);
                     }
@@ -260,14 +278,24 @@ impl Client {
                 Some(responsive) = async move {
                     let (validator, started_at) = watched?;
                     Some(self.find_substitute(validator, started_at).await)
-                } => (watched, substitute, launch_at) = (None, Some(responsive), Instant::now()),
+                } => {
+                    (watched, substitute, launch_at) = (None, Some(responsive), Instant::now());
+                    // Copies of a backlog would only add load.
+                    if schedule.backlog_entry.is_some_and(|entry| !entry.is_queued()) {
+                        immediate_count = SUBSTITUTE_COUNT.saturating_sub(attempts.0.len());
+                    }
+                }
                 () = sleep_until(skip_at.unwrap_or(start)), if skip_at.is_some() => {
                     // A queued request's timers are first moved on.
                     if queued_entry.or(head_entry).is_none()
                         && skip_at.take().is_some()
                         && let Some((oldest, ..)) = attempts.0.first()
                     {
-                        route.skip_validator(*oldest, suspensions);
+                        match route.is_own(*oldest) {
+                            // Only another validator's receipt shows that the ledger is not the cause.
+                            true => is_own_overdue = true,
+                            false => route.skip_validator(*oldest, suspensions),
+                        }
                     }
                 }
                 // An older call has found the validator slow, so this one need not wait as long.
@@ -291,7 +319,12 @@ impl Client {
             let rotation_count = self.shared.keyring.read().rotation_count;
             let reconnection_count = self.get_endpoint(validator).count_reconnections();
             let error = match call(self.clone(), validator).await {
-                Ok(Some(value)) => return Ok(value),
+                Ok(Some(value)) => {
+                    if self.route.is_own(validator) {
+                        self.route.set_own_deadline(None);
+                    }
+                    return Ok(value);
+                }
                 Ok(None) => {
                     sleep(MIN_RETRY_DELAY).await;
                     continue;

@@ -58,6 +58,18 @@ impl Client {
         }
     }
 
+    /// Returns the route to its own validator, if that is due and passes a health check.
+    pub(crate) fn start_failback(&self) {
+        let Some(own) = self.route.claim_failback(&self.shared.suspensions) else { return };
+        let client = self.clone();
+        tokio::spawn(async move {
+            if let Ok(Ok(())) = timeout(PROBE_TIMEOUT, check_health(client.get_endpoint(own))).await
+            {
+                client.route.return_to_own(own, &client.shared.suspensions);
+            }
+        });
+    }
+
     fn join_probe(&self, validator: ValidatorIndex, last_received_at: Instant) -> Probe {
         let mut probes = self.shared.probes.0.lock();
         if let Some((started_at, probe)) = probes.get(&validator)

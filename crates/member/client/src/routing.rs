@@ -1,8 +1,9 @@
 //! Which validator to call next.
 //!
 //! [`Suspensions`] holds evidence against validators, and is shared by all clients of a process. A
-//! [`Route`] holds one client's order of preference. A slow response is not evidence, because the
-//! whole ledger may be slow, so it only advances the route.
+//! [`Route`] holds one client's order of preference. Its first validator is the client's *own*, which
+//! gives the member a share of its own. A slow response is no reason to leave that one, because the
+//! whole ledger may be slow. A route that has left it returns within seconds once it is healthy.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -18,8 +19,9 @@ use crate::Endpoint;
 use crate::backlog::Backlog;
 use crate::certificates::SharedCertificate;
 
-/// A route returns to its first validator this long after it last advanced.
-const FAILBACK_DELAY: Duration = Duration::from_secs(300);
+/// The time away from the own validator. It doubles if the route leaves again within the maximum.
+const MIN_FAILBACK_DELAY: Duration = Duration::from_secs(2);
+const MAX_FAILBACK_DELAY: Duration = Duration::from_secs(128);
 const PROBE_INTERVAL: Duration = Duration::from_secs(2);
 
 /// In increasing order of severity.
@@ -52,12 +54,24 @@ pub(crate) struct Route {
     order: RwLock<Arc<[ValidatorIndex]>>,
     /// Validators that join later are appended to `order`. `None` in a route to one validator.
     callable: Option<Arc<CallableValidators>>,
-    /// The index in `order` at which selection starts, and when it was set.
-    cursor: Mutex<(usize, Instant)>,
+    /// The index in `order` at which selection starts.
+    cursor: Mutex<usize>,
+    /// The route leaves the own validator if that has still given no result by this time.
+    own_deadline: Mutex<Option<Instant>>,
+    failback: Mutex<Failback>,
     last_probe: Mutex<Instant>,
     /// Wakes the outstanding calls when the cursor moves past a slow validator.
     pub(crate) skips: Notify,
     pub(crate) backlog: Arc<Backlog>,
+}
+
+#[derive(Default)]
+struct Failback {
+    /// The next health check of the own validator, while the route is away from it.
+    check_at: Option<Instant>,
+    /// The last return, and the delay that preceded it.
+    returned_at: Option<Instant>,
+    delay: Duration,
 }
 
 impl Fault {
@@ -136,7 +150,9 @@ impl Route {
         Self {
             order: RwLock::new(order),
             callable,
-            cursor: Mutex::new((0, now)),
+            cursor: Mutex::new(0),
+            own_deadline: Mutex::default(),
+            failback: Mutex::default(),
             last_probe: Mutex::new(now),
             skips: Notify::new(),
             backlog: Arc::default(),
@@ -163,8 +179,7 @@ impl Route {
         suspensions: &Suspensions,
         is_excluded: impl Fn(ValidatorIndex) -> bool,
     ) -> Option<ValidatorIndex> {
-        let (index, set_at) = *self.cursor.lock();
-        let start = if set_at.elapsed() < FAILBACK_DELAY { index } else { 0 };
+        let start = *self.cursor.lock();
         let order = self.list_validators();
         let rotated = order[start..].iter().chain(&order[..start]).copied();
         let candidates = rotated.filter(|&validator| !is_excluded(validator));
@@ -204,9 +219,53 @@ impl Route {
             && let Some(index) =
                 self.list_validators().iter().position(|&other| other == substitute)
         {
-            *self.cursor.lock() = (index, Instant::now());
+            *self.cursor.lock() = index;
             self.skips.notify_waiters();
         }
+    }
+
+    pub(crate) fn is_own(&self, validator: ValidatorIndex) -> bool {
+        self.order.read().first() == Some(&validator)
+    }
+
+    /// An earlier deadline stays, until `None` removes it.
+    pub(crate) fn set_own_deadline(&self, deadline: Option<Instant>) {
+        let mut own_deadline = self.own_deadline.lock();
+        *own_deadline = deadline.map(|deadline| own_deadline.unwrap_or(deadline));
+    }
+
+    pub(crate) fn check_own_deadline(&self, suspensions: &Suspensions) {
+        if self.own_deadline.lock().take_if(|deadline| *deadline <= Instant::now()).is_some() {
+            self.skip_validator(self.list_validators()[0], suspensions);
+        }
+    }
+
+    /// The own validator, if the route is away from it and a check of its health is due.
+    pub(crate) fn claim_failback(&self, suspensions: &Suspensions) -> Option<ValidatorIndex> {
+        let (own, now) = (*self.order.read().first()?, Instant::now());
+        let is_away = match suspensions.get_fault(own) {
+            None => *self.cursor.lock() != 0,
+            Some(Fault::Silent) => true,
+            Some(Fault::Unavailable | Fault::Lied) => false,
+        };
+        let Failback { check_at, returned_at, delay } = &mut *self.failback.lock();
+        if is_away && check_at.is_none() {
+            let is_repeated = returned_at.is_some_and(|time| now < time + MAX_FAILBACK_DELAY);
+            *delay =
+                (*delay * 2 * is_repeated.into()).clamp(MIN_FAILBACK_DELAY, MAX_FAILBACK_DELAY);
+            *check_at = Some(now + *delay);
+        }
+        let check_at = check_at.as_mut().filter(|check_at| is_away && now >= **check_at)?;
+        *check_at = now + MIN_FAILBACK_DELAY;
+        Some(own)
+    }
+
+    /// The `own` validator of [`Self::claim_failback`] is healthy.
+    pub(crate) fn return_to_own(&self, own: ValidatorIndex, suspensions: &Suspensions) {
+        suspensions.entries.write()[own.as_usize()].take_if(|(fault, _)| *fault == Fault::Silent);
+        *self.cursor.lock() = 0;
+        let mut failback = self.failback.lock();
+        (failback.check_at, failback.returned_at) = (None, Some(Instant::now()));
     }
 
     /// True at most once in each [`PROBE_INTERVAL`].

@@ -153,7 +153,7 @@ impl Client {
         let remaining = Duration::from_millis(expiry_ms.saturating_sub(get_unix_time_ms()));
         let entry =
             BacklogEntry::new(&self.route.backlog, submission.signed.request.operations.len());
-        let initial_count = entry.count_operations_ahead();
+        let (initial_count, was_queued) = (entry.count_operations_ahead(), entry.is_queued());
         let first_validator = self.route.select_validator(&self.shared.suspensions, |_| false);
         let submission = submission.clone();
         let call = move |client: Client, validator| {
@@ -179,12 +179,13 @@ impl Client {
             Ok(Response::Saved(receipt)) => {
                 let latency = start.elapsed();
                 let ordering_delay = latency - self.record_finality_delay(&receipt, latency);
-                // A probe was ordered at once and has overtaken most of the backlog, so the first
-                // validator holds that back, and not the leader.
+                // A probe was ordered just after its hedge, and has overtaken most of any backlog, so
+                // the first validator holds requests back, and not the leader.
+                let has_overtaken =
+                    entry.is_queued() && 2 * entry.count_operations_ahead() > initial_count;
                 if schedule.is_probe
                     && (MIN_HEDGE_DELAY..MIN_HEDGE_DELAY + ORDERING_DELAY).contains(&ordering_delay)
-                    && entry.is_queued()
-                    && 2 * entry.count_operations_ahead() > initial_count
+                    && (has_overtaken || !was_queued)
                     && let Some(validator) = first_validator
                 {
                     self.route.skip_validator(validator, &self.shared.suspensions);

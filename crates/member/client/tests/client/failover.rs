@@ -10,7 +10,9 @@ use futures_util::future::join_all;
 use silverbrook_api::{ErrorCode, Problem, paths};
 use silverbrook_client::*;
 use silverbrook_mock_ledger::Behaviour::{self, *};
-use silverbrook_mock_ledger::{INITIAL_BALANCE, RETRY_DELAY, create_transfer, start_ledger};
+use silverbrook_mock_ledger::{
+    INITIAL_BALANCE, MockLedger, RETRY_DELAY, create_transfer, start_ledger,
+};
 use silverbrook_types::*;
 
 const TIMEOUT: Duration = Duration::from_secs(60);
@@ -62,6 +64,63 @@ async fn faulty_validator_is_bypassed_with_the_same_bytes_and_then_avoided() {
     for behaviour in faults.into_iter().chain(lies) {
         check_behaviour(behaviour).await;
     }
+}
+
+/// Submits a transfer, and returns the validator that got it first.
+async fn find_first_choice(ledger: &MockLedger, client: &Client, signer: &RequestSigner) -> usize {
+    ledger.records.lock().submissions.clear();
+    submit_transfer(client, signer).await;
+    ledger.records.lock().submissions[0].0
+}
+
+#[tokio::test]
+async fn client_returns_to_its_own_validator_within_seconds() {
+    for behaviour in [Silent, Paused] {
+        let (ledger, client, signer) = start_ledger([behaviour, Honest, Honest, Honest]).await;
+        while find_first_choice(&ledger, &client, &signer).await == 0 {}
+        ledger.records.lock().behaviours[0] = Honest;
+        let wait_for_return = async {
+            while find_first_choice(&ledger, &client, &signer).await != 0 {
+                tokio::time::sleep(Duration::from_millis(100)).await;
+            }
+        };
+        tokio::time::timeout(TIMEOUT / 2, wait_for_return).await.expect("the route stays away");
+    }
+}
+
+#[tokio::test]
+async fn client_stays_with_its_own_validator_through_a_stall_of_the_ledger() {
+    let (ledger, client, signer) = start_ledger([Halted; 4]).await;
+    let request = signer.sign_request(vec![create_transfer(5, false)], DEFAULT_EXPIRY).unwrap();
+    tokio::select! {
+        completion = client.submit_request(request, TIMEOUT) => panic!("got {completion:?}"),
+        // The second hedge follows the time at which a route leaves a slow validator.
+        () = async {
+            while (1..4).filter(|&index| ledger.count_submissions(index) > 0).count() < 2 {
+                tokio::time::sleep(Duration::from_millis(10)).await;
+            }
+        } => {}
+    }
+    ledger.records.lock().behaviours = [Honest; 4];
+    let second = submit_transfer(&client, &signer).await;
+    let expected = encode(second.receipt().request());
+    let records = ledger.records.lock();
+    let first = records.submissions.iter().find(|(_, _, body)| body.starts_with(&expected));
+    assert_eq!(first.unwrap().0, 0);
+}
+
+#[tokio::test]
+async fn submission_to_an_unresponsive_validator_goes_to_three_others_at_once() {
+    let (ledger, client, signer) = start_ledger([Paused, Silent, Silent, Silent]).await;
+    let request = signer.sign_request(vec![create_transfer(5, false)], DEFAULT_EXPIRY).unwrap();
+    tokio::spawn(async move { client.submit_request(request, TIMEOUT).await });
+    while ledger.records.lock().submissions.len() < 4 {
+        tokio::time::sleep(Duration::from_millis(10)).await;
+    }
+    // One hedge after another would take twice the hedge delay of 700 ms.
+    let submissions = &ledger.records.lock().submissions;
+    let duration = submissions[3].1 - submissions[1].1;
+    assert!(duration < Duration::from_millis(1300), "the three calls took {duration:?}");
 }
 
 #[tokio::test]
