@@ -10,6 +10,7 @@ mod csv_output;
 mod health;
 mod history;
 pub mod paths;
+mod payments;
 mod problem;
 #[cfg(feature = "server")]
 pub mod server;
@@ -20,6 +21,7 @@ pub use bodies::*;
 pub use csv_output::*;
 pub use health::*;
 pub use history::*;
+pub use payments::*;
 pub use problem::*;
 pub use statement_csv::*;
 pub use status::*;

@@ -18,6 +18,8 @@ pub const LANE: &str = "/v1/members/{member}/lanes/{lane}";
 pub const FEED: &str = "/v1/members/{member}/feed";
 /// `GET` with `LaneQuery`. Returns a Borsh `Certified<TransferPage>`.
 pub const FEED_PROOF: &str = "/v1/members/{member}/feed/proof";
+/// `POST` a Borsh `PaymentSearch`, with `WaitQuery`, to the member's validator. Returns Borsh `PaymentMatches`.
+pub const PAYMENT_SEARCH: &str = "/v1/members/{member}/payments/search";
 /// `GET` with `ReadQuery`. Returns a JSON `AccountRecord`.
 pub const ACCOUNT: &str = "/v1/accounts/{account}";
 /// `GET` with `ReadQuery`. Returns a Borsh `Certified<AccountProof>`.
@@ -89,6 +91,10 @@ pub fn format_feed(member: MemberIndex) -> String {
 
 pub fn format_feed_proof(member: MemberIndex) -> String {
     format!("{}/proof", format_feed(member))
+}
+
+pub fn format_payment_search(member: MemberIndex) -> String {
+    format!("/v1/members/{member}/payments/search")
 }
 
 pub fn format_account(account: AccountId) -> String {

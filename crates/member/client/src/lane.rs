@@ -6,7 +6,7 @@ use borsh::BorshDeserialize;
 use silverbrook_api::{Certified, LaneQuery, MAX_LANE_PAGE_BYTES, paths};
 use silverbrook_types::{
     FeedTransfer, FinalityHeader, Height, KeyPage, KeyedRequest, Lane, LaneError, LanePage,
-    LaneStart, MemberIndex, TransferPage,
+    LaneStart, MemberIndex, TransferPage, ValidatorIndex,
 };
 
 use crate::failover::{LastError, MIN_HEDGE_DELAY, Schedule};
@@ -93,6 +93,7 @@ impl LaneReader {
     ) -> Result<VerifiedPage<T>, ClientError> {
         let (min_height, wait_ms) = (self.client.get_verified_height(), wait.as_millis() as u64);
         let query = LaneQuery { after, since_ms, min_height, limit, wait_ms: Some(wait_ms) };
+        let own_validator = ValidatorIndex(self.member.0);
         let create_call = |query: LaneQuery| {
             let path = path.to_owned();
             move |client: Client, validator| {
@@ -108,7 +109,11 @@ impl LaneReader {
                     if header.height < minimum {
                         return Err(ProofError::Stale { actual: header.height, minimum }.into());
                     }
-                    if !page.is_caught_up && entry_count < limit.unwrap_or(MIN_ENTRIES_PER_PAGE) {
+                    // Only the member's own validator may have the pages that follow.
+                    if !page.is_caught_up
+                        && validator != own_validator
+                        && entry_count < limit.unwrap_or(MIN_ENTRIES_PER_PAGE)
+                    {
                         client.route.skip_validator(validator, &client.shared.suspensions);
                     }
                     Ok(Some(VerifiedPage { page, header }))

@@ -57,6 +57,7 @@ mod keyring;
 mod lane;
 mod linger;
 mod liveness;
+mod payments;
 mod proof_file;
 mod read;
 mod receipt;

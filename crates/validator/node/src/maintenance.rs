@@ -101,14 +101,15 @@ fn spawn_periodic_task(
 
 fn scan_storage(storage: &Storage, supervisor: &Supervisor) -> Result<(), StorageError> {
     let mut step_bytes = 0;
-    storage.scan_files(|byte_count| {
+    let mut throttle = |byte_count| {
         step_bytes += byte_count;
         if step_bytes >= SCAN_STEP_BYTES {
             let seconds = std::mem::take(&mut step_bytes) as f64 / SCAN_BYTES_PER_SECOND;
             supervisor.get_stop_receiver().recv_timeout(Duration::from_secs_f64(seconds)).ok();
         }
         check_stop(supervisor)
-    })
+    };
+    storage.scan_files(&mut throttle).and(storage.scan_own_log(&mut throttle))
 }
 
 fn archive_history(

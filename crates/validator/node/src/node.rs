@@ -168,6 +168,7 @@ impl Node {
             CertifiedState::restore(&config, &identity, &storage, recovered.snapshot, head.height)
         })?;
         recovered.state.owners = storage.record_owners(accounts.state.accounts());
+        storage.start_own_log(identity.index.into())?;
         let metrics = Arc::new(Metrics::new());
         let account_count = identity.epochs.genesis().account_count;
         let proof_system =

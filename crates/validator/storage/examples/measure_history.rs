@@ -95,10 +95,11 @@ fn time_reads(storage: &Storage, accounts: &[Account], last_height: Height) -> R
     for member in [399, 398] {
         report_duration(&format!("whole feed of member {member}"), || {
             read_chain(member, last_height, |query| {
-                let (page, end) = storage.read_transfer_page(query)?;
+                let (page, certificate) = storage.read_transfer_page(query)?;
+                let header = certificate.ok_or("the history is empty")?.statement;
                 let page: TransferPage = borsh::from_slice(&encode(&page))?;
-                page.verify(query.member, query.start, &storage.read_certificate(end)?.statement)?;
-                Ok((page.links.iter().map(|link| link.entries.len()).sum(), end))
+                page.verify(query.member, query.start, &header)?;
+                Ok((page.links.iter().map(|link| link.entries.len()).sum(), header.height))
             })
         })?;
     }

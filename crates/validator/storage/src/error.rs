@@ -133,6 +133,15 @@ pub enum StorageError {
     BackupAsDataDirectory { path: PathBuf },
     #[error("{path} is inside the data directory and would be lost with it; choose another path")]
     InsideDataDirectory { path: PathBuf },
+    #[error(
+        "no validator of this release has run in data_dir, so its member is unknown; start it first"
+    )]
+    UnknownOwnMember,
+    #[error(
+        "the member's own log still lacks heights {first_height} to {last_height}; repeat the command \
+         with archives that hold them, which any member may supply"
+    )]
+    IncompleteOwnLog { first_height: Height, last_height: Height },
     #[error("the operation was interrupted")]
     Interrupted,
     #[error("{path} is not a validator's data directory")]
@@ -147,6 +156,11 @@ pub enum StorageError {
 }
 
 impl StorageError {
+    pub(crate) fn is_disk_full(&self) -> bool {
+        use io::ErrorKind::{QuotaExceeded, StorageFull};
+        matches!(self, Self::Io { cause, .. } if matches!(cause.kind(), StorageFull | QuotaExceeded))
+    }
+
     /// Whether a file is absent or fails its checksums, as opposed to a fault of the device or of
     /// the configuration.
     pub(crate) fn is_data_loss(&self) -> bool {

@@ -6,19 +6,21 @@
 use std::collections::VecDeque;
 use std::sync::{Arc, LazyLock};
 
-use borsh::BorshSerialize;
+use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
+use silverbrook_api::Certified;
 use silverbrook_types::{
-    ChainIndex, FinalizedBatch, Height, KeyPage, Lane, LaneError, LaneHead, LaneLink, LanePage,
-    LaneStart, LaneTable, MemberIndex, TransferPage,
+    ChainIndex, FeedTransfer, FinalityCertificate, FinalizedBatch, Height, KeyedRequest, Lane,
+    LaneError, LaneHead, LaneLink, LanePage, LaneStart, LaneTable, MemberIndex,
 };
 
 use crate::index::get_chain_key;
+use crate::own_log::OwnPage;
 use crate::query::compute_cost;
 use crate::{Result, Storage, StorageError};
 
 /// A page ends after the link that reaches any of these limits. One link has under 4 MiB.
-const MAX_PAGE_BYTES: usize = 2 << 20;
+pub(crate) const MAX_PAGE_BYTES: usize = 2 << 20;
 const MAX_PAGE_LINKS: usize = 8192;
 const MAX_PAGE_COST: usize = 4_000_000;
 /// A small member has one entry in a batch of thousands, so decoding batches is most of its cost.
@@ -41,26 +43,80 @@ pub struct LaneQuery {
     pub entry_limit: usize,
 }
 
+/// A page with the certificate of the height at which it ends.
+pub type CertifiedPage<T> = (LanePage<T>, Option<FinalityCertificate>);
+
 /// The tables that were computed last.
 #[derive(Default)]
 pub(crate) struct TableCache(Mutex<VecDeque<(Height, Arc<LaneTable>)>>);
 
 impl Storage {
-    /// Returns the page with the height at which it ends.
-    pub fn read_key_page(&self, query: LaneQuery, lane: Lane) -> Result<(KeyPage, Height)> {
-        self.read_lane_page(ChainIndex::from_lane(query.member, lane), query, |finalized| {
-            let requests = finalized.batch.iterate_executed(&finalized.outcomes);
-            let own = requests
-                .filter(|executed| executed.request.get_key_lane() == Some((query.member, lane)));
-            Ok(own.filter_map(|executed| Some(executed.collect_keyed_calls()?.1)).collect())
+    /// The certificate is `None` if the page ends at genesis.
+    pub fn read_key_page(
+        &self,
+        query: LaneQuery,
+        lane: Lane,
+    ) -> Result<CertifiedPage<KeyedRequest>> {
+        self.read_chain(query, Some(lane), |finalized| {
+            Ok(collect_lane(finalized, query.member, lane))
         })
     }
 
-    /// Returns the page with the height at which it ends.
-    pub fn read_transfer_page(&self, query: LaneQuery) -> Result<(TransferPage, Height)> {
-        self.read_lane_page(ChainIndex::from_feed(query.member), query, |finalized| {
+    /// The certificate is `None` if the page ends at genesis.
+    pub fn read_transfer_page(&self, query: LaneQuery) -> Result<CertifiedPage<FeedTransfer>> {
+        self.read_chain(query, None, |finalized| {
             Ok(finalized.collect_feed(query.member, &self.store.history.owners.read())?)
         })
+    }
+
+    /// Reads a key lane, or else the feed: from the own log as far as that goes, and then from the batches.
+    fn read_chain<T: BorshSerialize + BorshDeserialize + Send>(
+        &self,
+        query: LaneQuery,
+        lane: Option<Lane>,
+        collect_entries: impl Fn(&FinalizedBatch) -> Result<Vec<T>> + Sync,
+    ) -> Result<CertifiedPage<T>> {
+        let chain = match lane {
+            Some(lane) => ChainIndex::from_lane(query.member, lane),
+            None => ChainIndex::from_feed(query.member),
+        };
+        let read_batches = |query| -> Result<CertifiedPage<T>> {
+            let (page, end) = self.read_lane_page(chain, query, &collect_entries)?;
+            Ok((page, (end > Height(0)).then(|| self.read_certificate(end)).transpose()?))
+        };
+        let head = self.get_lane_table(query.last_height)?.get_head(chain);
+        if !query.start.includes(head.height, head.timestamp_ms) {
+            return read_batches(query);
+        }
+        let (Certified { certificate, value: mut page }, is_full) =
+            match self.read_own_page(query, lane)? {
+                OwnPage::Found { page, is_full } => (*page, is_full),
+                OwnPage::Absent => return read_batches(query),
+                OwnPage::Gap(LaneHead { height, timestamp_ms, .. }) => {
+                    return read_batches(query).map_err(|error| match error {
+                        StorageError::LanePruned { height: later, .. } if height < later => {
+                            StorageError::LanePruned { height, timestamp_ms }
+                        }
+                        error => error,
+                    });
+                }
+            };
+        if !is_full && !page.is_caught_up {
+            let start = LaneStart { after: certificate.statement.height, ..query.start };
+            let entry_count: usize = page.links.iter().map(|link| link.entries.len()).sum();
+            let entry_limit = query.entry_limit.saturating_sub(entry_count);
+            // The next page reports why the later heights are unavailable.
+            if let Ok((mut rest, certificate)) =
+                read_batches(LaneQuery { start, entry_limit, ..query })
+            {
+                page.links.append(&mut rest.links);
+                return Ok((
+                    LanePage { start: page.start, links: page.links, ..rest },
+                    certificate,
+                ));
+            }
+        }
+        Ok((page, Some(certificate)))
     }
 
     fn read_lane_page<T: BorshSerialize + Send>(
@@ -222,6 +278,17 @@ impl Storage {
         cache.insert_table(height, table.clone());
         Ok(table)
     }
+}
+
+/// The entries that `finalized` adds to a lane of `member`.
+pub(crate) fn collect_lane(
+    finalized: &FinalizedBatch,
+    member: MemberIndex,
+    lane: Lane,
+) -> Vec<KeyedRequest> {
+    let requests = finalized.batch.iterate_executed(&finalized.outcomes);
+    let own = requests.filter(|executed| executed.request.get_key_lane() == Some((member, lane)));
+    own.filter_map(|executed| Some(executed.collect_keyed_calls()?.1)).collect()
 }
 
 /// Uses at most half of the cores. The threads inherit the caller's priority, which a shared pool's

@@ -7,6 +7,7 @@
 //!   create an empty one.
 //! - Damaged history is reported as missing, never as absent, until peers supply it again.
 //! - History is deleted only after an archive of it was verified. A backup never loses a height.
+//! - The own member's feed and key lanes are never deleted.
 //! - Indexes are derived from the history in the background. No append waits for them or for a read.
 //!
 //! `docs/formats.md` describes the files.
@@ -28,6 +29,7 @@ mod history;
 mod index;
 mod lanes;
 mod log_copy;
+mod own_log;
 mod pruning;
 mod query;
 mod quotas;
@@ -63,7 +65,8 @@ pub use disk::check_unlocked;
 pub use epochs::read_last_certificate;
 pub use error::{Result, StorageError};
 pub use history::StagedHistory;
-pub use lanes::LaneQuery;
+pub use lanes::{CertifiedPage, LaneQuery};
+pub use own_log::{RefillSummary, refill_own_log};
 pub use pruning::{DEFAULT_MIN_HISTORY_DAYS, PruneLimit, PrunePolicy, PruneSummary, prune_history};
 pub use query::*;
 pub use quotas::ReplacedQuotas;

@@ -1,20 +1,20 @@
 //! Deletes history that is archived, old enough and not needed. Works beside a running validator.
 
-use std::io::ErrorKind;
 use std::path::Path;
 use std::time::UNIX_EPOCH;
 
 use rangemap::RangeSet;
 use serde::Serialize;
-use silverbrook_types::{EpochHistory, Height, encode};
+use silverbrook_types::{EpochHistory, Height};
 
 use crate::archive::report_progress;
 use crate::backup::check_not_backup;
 use crate::blobs::read_aggregate;
 use crate::disk::Directory;
 use crate::error::tolerate_loss;
-use crate::frame::{FrameWriter, read_value, write_value};
+use crate::frame::{read_value, write_value};
 use crate::history::History;
+use crate::own_log::prepare_pruning;
 use crate::retention::RETENTION_NAME;
 use crate::snapshot::{SNAPSHOTS_NAME, Snapshots};
 use crate::{ArchiveReader, Progress, Result, Storage, StorageError, list_archives};
@@ -25,8 +25,6 @@ pub(crate) const DAY_MS: u64 = 24 * 3_600_000;
 /// Holds the Unix time, in milliseconds, of the last import or restore.
 const IMPORTED_NAME: &str = "imported";
 const PRUNING_DEFERRAL_MS: u64 = 3 * DAY_MS;
-/// The encoding has never changed, and a validator that still runs an earlier release must read it.
-const RETENTION_VERSION: u16 = 1;
 
 /// How much of the archived history to delete.
 #[derive(Clone, Copy, Debug)]
@@ -61,11 +59,13 @@ pub enum PruneLimit {
     Snapshot,
     /// No archive holds it.
     Archive,
+    /// The own log lacks it: the disk is full, or no validator of this release has recorded its member.
+    OwnLog,
 }
 
 /// Deletes the history that `policy` selects and `archives` hold, after verifying them. `archives`
 /// is a file or a directory. It keeps what a restart and a peer's state sync need: all from the
-/// deduplication window of the newest snapshot under the aggregate.
+/// deduplication window of the newest snapshot under the aggregate. It first completes the own log.
 pub fn prune_history(
     data_directory: &Path,
     epochs: &EpochHistory,
@@ -111,7 +111,8 @@ pub fn prune_history(
     // A backfill may have added heights during the verification.
     let history = History::open_read_only(&root)?;
     let archived_end = find_archived_end(&history, &archived)?;
-    let first_height = limit.min(archived_end).max(history.get_first_height());
+    let selected_height = limit.min(archived_end).max(history.get_first_height());
+    let first_height = prepare_pruning(&history, (epochs, archives), selected_height, progress)?;
     if first_height > history.get_first_height() {
         write_retention(&history, first_height)?;
     }
@@ -119,7 +120,11 @@ pub fn prune_history(
     Ok(PruneSummary {
         first_height: first_height.max(first_unpruned),
         pruned_heights: first_height.0.saturating_sub(first_unpruned.0),
-        limited_by: if archived_end < limit { PruneLimit::Archive } else { reason },
+        limited_by: match archived_end < limit {
+            _ if first_height < selected_height => PruneLimit::OwnLog,
+            true => PruneLimit::Archive,
+            false => reason,
+        },
     })
 }
 
@@ -181,15 +186,9 @@ fn find_archived_end(history: &History, archived: &RangeSet<u64>) -> Result<Heig
 
 /// On a full disk, the segments are deleted first. A crash then leaves gaps, which are archived.
 fn write_retention(history: &History, first_height: Height) -> Result<()> {
-    let write = || {
-        let mut writer = FrameWriter::create_with_version(&history.root, RETENTION_VERSION)?;
-        writer.append_frame(&encode(&first_height))?;
-        writer.publish(RETENTION_NAME)
-    };
+    let write = || write_value(&history.root, RETENTION_NAME, &first_height).map(drop);
     match write() {
-        Err(StorageError::Io { cause, .. })
-            if matches!(cause.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded) =>
-        {
+        Err(error) if error.is_disk_full() => {
             history.log.remove_below(first_height.0)?;
             history.log.directory.sync()?;
             write()

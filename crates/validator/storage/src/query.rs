@@ -1,14 +1,14 @@
 //! Queries over the history: request look-up, account statements and member feeds.
 
 use std::collections::BTreeSet;
-use std::ops::RangeInclusive;
+use std::ops::{ControlFlow, RangeInclusive};
 use std::sync::Arc;
 
 use silverbrook_api::{self as api, Cursor};
 use silverbrook_types::limits::MAX_PAGE_ENTRIES;
 use silverbrook_types::{
     AccountId, AccountOwners, Amount, ChainIndex, ExecutedRequest, FeedTransfer, FinalizedBatch,
-    Height, MemberIndex, MemberRecord, Outcome, Reference, Request, RequestKey, Transfer,
+    Height, LaneLink, MemberIndex, MemberRecord, Outcome, Reference, Request, RequestKey, Transfer,
 };
 
 use crate::index::{
@@ -232,28 +232,24 @@ impl Storage {
         Ok(page)
     }
 
-    /// Returns one page of a member's feed. It reads only batches that hold an entry.
+    /// Returns one page of a member's feed. It reads the own log, or else only batches that hold an entry.
     pub fn read_feed(&self, query: &FeedQuery) -> Result<FeedPage> {
         let FeedQuery { member, to_height, ref reference, .. } = *query;
         let start = query.cursor.max(Cursor { height: Height(1), index: 0 });
         let next = start.max(Cursor { height: to_height.next(), index: 0 });
         let mut page = FeedPage { entries: Vec::new(), next };
         let (limit, mut cost) = (query.limit.clamp(1, MAX_PAGE_ENTRIES), 0);
-        // The cost ends the page before this many heights are read.
-        let height_limit = MAX_PAGE_COST / BATCH_COST + 2;
-        let mut heights = BTreeSet::new();
-        for key in list_feed_keys(member, reference.as_ref()) {
-            heights.extend(self.find_heights(key, start.height..=to_height, height_limit)?);
-        }
-        for height in heights {
-            if cost >= MAX_PAGE_COST {
+        // `link_cost` is what reading `link` took.
+        let mut add_link = |link: LaneLink<FeedTransfer>, link_cost| {
+            let LaneLink { height, timestamp_ms, entries } = link;
+            if height > to_height {
+                return ControlFlow::Break(());
+            } else if cost >= MAX_PAGE_COST {
                 page.next = Cursor { height, index: 0 };
-                break;
+                return ControlFlow::Break(());
             }
-            let batch = self.read_batch(height)?;
-            cost += compute_cost(&batch);
-            let transfers = batch.collect_feed(member, &self.store.history.owners.read())?;
-            for transfer in transfers {
+            cost += link_cost;
+            for transfer in entries {
                 let position = Cursor { height, index: transfer.index };
                 if position < start
                     || transfer.is_placeholder()
@@ -262,10 +258,32 @@ impl Storage {
                     continue;
                 } else if page.entries.len() == limit {
                     page.next = position;
-                    return Ok(page);
+                    return ControlFlow::Break(());
                 }
-                let timestamp_ms = batch.header().timestamp_ms;
                 page.entries.push(FeedEntry { height, timestamp_ms, transfer });
+            }
+            ControlFlow::Continue(())
+        };
+        // The index of references is faster than the own log, but covers no pruned height.
+        let own_end = reference.as_ref().map_or(to_height.next(), |_| self.find_first_unpruned());
+        let own_heights = start.height..own_end.min(to_height.next());
+        let visited = self.visit_own_feed(member, own_heights, |link| {
+            let entry_count = link.entries.len();
+            add_link(link, entry_count)
+        })?;
+        let ControlFlow::Continue(first_height) = visited else { return Ok(page) };
+        // The cost ends the page before this many heights are read.
+        let height_limit = MAX_PAGE_COST / BATCH_COST + 2;
+        let mut heights = BTreeSet::new();
+        for key in list_feed_keys(member, reference.as_ref()) {
+            heights.extend(self.find_heights(key, first_height..=to_height, height_limit)?);
+        }
+        for height in heights {
+            let batch = self.read_batch(height)?;
+            let entries = batch.collect_feed(member, &self.store.history.owners.read())?;
+            let link = LaneLink { height, timestamp_ms: batch.header().timestamp_ms, entries };
+            if add_link(link, compute_cost(&batch)).is_break() {
+                break;
             }
         }
         Ok(page)

@@ -1,8 +1,8 @@
 //! The handle to a data directory: opening it, appending records and reading by height.
 
 use std::path::Path;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
 use serde::Serialize;
@@ -21,6 +21,7 @@ use crate::height_log::HeightLog;
 use crate::history::{HISTORY_NAME, History, encode_batch};
 use crate::index::{INDEX_NAME, Index};
 use crate::lanes::TableCache;
+use crate::own_log::LiveLog;
 use crate::recovery::recover_history;
 use crate::restart::{find_highest_stored_height, move_data_above_unbound_restarts};
 use crate::snapshot::{SNAPSHOTS_NAME, Snapshots};
@@ -76,6 +77,8 @@ pub(crate) struct Store {
     pub proofs: HeightLog,
     pub snapshots: Snapshots,
     pub index: Index,
+    /// Set once the validator knows its member.
+    pub own_log: OnceLock<LiveLog>,
     pub lookup_cache: BatchCache,
     pub lane_tables: TableCache,
     pub aggregate: AggregateCache,
@@ -158,6 +161,7 @@ impl Storage {
             proofs,
             snapshots: Snapshots(root.get_child(SNAPSHOTS_NAME)),
             index: Index::open(root.get_child(INDEX_NAME), options.index_buffer_entries)?,
+            own_log: OnceLock::new(),
             lookup_cache: BatchCache::new(),
             lane_tables: TableCache::default(),
             aggregate: AggregateCache::load(&root)?,

@@ -1,4 +1,4 @@
-//! The two background threads that maintain the index. They poll, so that an append signals no one.
+//! The background threads that maintain the index and the own log. They poll, so that an append signals no one.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use crate::Result;
 use crate::error::IoContext;
+use crate::own_log::extend_own_log;
 use crate::storage::Store;
 
 const INDEX_INTERVAL: Duration = Duration::from_millis(250);
@@ -28,6 +29,7 @@ impl Workers {
         let mut workers = Self::default();
         workers.spawn_thread(store, "storage-index", INDEX_INTERVAL, index_history)?;
         workers.spawn_thread(store, "storage-merge", MERGE_INTERVAL, compact_files)?;
+        workers.spawn_thread(store, "storage-own-log", INDEX_INTERVAL, extend_own_log)?;
         Ok(workers)
     }
 
@@ -51,7 +53,7 @@ impl Workers {
                     Ok(true) => Duration::ZERO,
                     Ok(false) => interval,
                     Err(error) => {
-                        // The index is derived data. If the disk is at fault, an append fails too.
+                        // Both derive from the history. If the disk is at fault, an append fails too.
                         tracing::warn!(%error, name, "index maintenance failed; retrying");
                         RETRY_INTERVAL
                     }

@@ -39,7 +39,7 @@ pub enum HistoryArguments {
         validator: Validator,
         #[arg(long, value_name = "FILE|DIR")]
         archive: PathBuf,
-        /// Keep younger history. Less than the gateways' key retention makes them refuse calls
+        /// Keep younger history. The member's own feed and keys are kept in any case
         /// [default: min_history_days of node.toml, which is 65]
         #[arg(long, value_name = "DAYS")]
         min_age_days: Option<u16>,
@@ -53,6 +53,13 @@ pub enum HistoryArguments {
         /// Also execute and prove the archived heights above that history, so that a restart of the ledger can keep them
         #[arg(long)]
         prove_later_heights: bool,
+    },
+    /// Add the pruned heights of archives to the member's own log. The validator may be running
+    Refill {
+        #[command(flatten)]
+        validator: Validator,
+        #[arg(long, value_name = "FILE|DIR")]
+        archive: PathBuf,
     },
     /// Create the archive_dir of node.toml, and mark it as having no archives yet. Mount its volume first
     InitArchive(Validator),
@@ -146,6 +153,12 @@ impl HistoryArguments {
                     .with_input_context("--config")?;
                 storage::initialize_archive_directory(&path, epochs.genesis_root())?;
                 print_json(&serde_json::json!({ "archive_dir": path }))
+            }
+            Self::Refill { validator, archive } => {
+                let (config, epochs) = validator.load()?;
+                run_operation(|progress| {
+                    storage::refill_own_log(&config.data_dir, &epochs, &archive, progress)
+                })
             }
             Self::Verify(arguments) => arguments.run(),
         }

@@ -59,6 +59,15 @@ impl LaneStart {
     }
 }
 
+impl<T: BorshSerialize> LaneLink<T> {
+    /// The head that follows `head` with this link.
+    fn extend_chain(&self, head: LaneHead) -> LaneHead {
+        let mut encoding = Vec::new();
+        self.entries.iter().for_each(|entry| append_encoding(&mut encoding, entry));
+        head.append_link(self.height, self.timestamp_ms, &encoding)
+    }
+}
+
 impl KeyPage {
     /// Checks that `links` holds exactly the lane's links from `start` through `header`.
     pub fn verify(
@@ -73,6 +82,14 @@ impl KeyPage {
 }
 
 impl<T: BorshSerialize> LanePage<T> {
+    /// Moves the page's start past the leading links that `start` does not include.
+    pub fn skip_links_before(&mut self, start: LaneStart) {
+        let count =
+            self.links.partition_point(|link| !start.includes(link.height, link.timestamp_ms));
+        self.start =
+            self.links.drain(..count).fold(self.start, |head, link| link.extend_chain(head));
+    }
+
     /// Checks that `links` holds exactly the links of `chain` from `start` through `header`.
     fn verify_chain(
         &self,
@@ -85,14 +102,12 @@ impl<T: BorshSerialize> LanePage<T> {
         } else if start.includes(self.start.height, self.start.timestamp_ms) {
             return Err(LaneError::OmittedLink(self.start.height));
         }
-        let (mut head, mut encoding) = (self.start, Vec::new());
+        let mut head = self.start;
         for link in &self.links {
             if !start.includes(link.height, link.timestamp_ms) {
                 return Err(LaneError::UnrequestedLink(link.height));
             }
-            encoding.clear();
-            link.entries.iter().for_each(|entry| append_encoding(&mut encoding, entry));
-            head = head.append_link(link.height, link.timestamp_ms, &encoding);
+            head = link.extend_chain(head);
         }
         let is_valid = self.proof.verify(chain, head, header.get_lane_root());
         is_valid.then_some(()).ok_or(LaneError::Root(header.height))

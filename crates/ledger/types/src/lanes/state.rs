@@ -18,6 +18,8 @@ const CHECKPOINT_PERIOD_MS: u64 = 60_000;
 /// So is the batch at which the cost of a replay would reach this value, in operations.
 const MAX_REPLAY_COST: u32 = 1 << 17;
 const BATCH_REPLAY_COST: u32 = 64;
+/// A version 2 header is at most this many heights above a checkpoint.
+pub const MAX_CHECKPOINT_DISTANCE: u64 = (MAX_REPLAY_COST / BATCH_REPLAY_COST) as u64;
 
 const _: () = assert!(
     CHECKPOINT_PERIOD_MS <= MAX_EXPIRY_MS,

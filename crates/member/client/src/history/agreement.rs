@@ -67,10 +67,7 @@ impl HistoryReader {
             let Some((&height, &claim)) = candidates.iter().nth(candidates.len() / 2) else {
                 return bound;
             };
-            let (cursor, to_height) = (Some(Cursor { height, index: 0 }), Some(height));
-            let query = FeedQuery { cursor, to_height, limit: Some(1), ..FeedQuery::default() };
-            let path = super::append_query(&paths::format_feed(MemberIndex(0)), &query);
-            match self.collect_answers::<FeedPage>(&path, deadline).await {
+            match self.probe_height(height, deadline).await {
                 Ok(Agreement::Pruned { mut refusals, .. }) => {
                     refusals.append(&mut claims);
                     (pruned_height, claims) = (height, refusals);
@@ -79,6 +76,21 @@ impl HistoryReader {
                 Ok(Agreement::Reached(_)) | Err(_) => bound = claim.clone(),
             }
         }
+    }
+
+    /// Asks for `height` in a feed. A validator has its own member's feed for pruned heights too, so the
+    /// trusted one is asked for another.
+    async fn probe_height(
+        &self,
+        height: Height,
+        deadline: Instant,
+    ) -> Result<Agreement<FeedPage>, ClientError> {
+        let is_first_trusted = self.trusted_validator == Some(ValidatorIndex(0));
+        let member = MemberIndex(u16::from(is_first_trusted && self.client.endpoints().len() > 1));
+        let (cursor, to_height) = (Some(Cursor { height, index: 0 }), Some(height));
+        let query = FeedQuery { cursor, to_height, limit: Some(1), ..FeedQuery::default() };
+        self.collect_answers(&super::append_query(&paths::format_feed(member), &query), deadline)
+            .await
     }
 
     async fn collect_answers<T: DeserializeOwned + Eq>(

@@ -218,6 +218,16 @@ impl Endpoint {
         self.send_call(self.create_post(path), body, MAX_SMALL_BODY_BYTES).await
     }
 
+    /// For a read whose query is too large for a URL.
+    pub(crate) async fn post_read<T: BorshDeserialize>(
+        &self,
+        path: &str,
+        body: Bytes,
+        max_bytes: usize,
+    ) -> Result<T, CallError> {
+        Ok(decode_borsh(&self.send_call(self.create_post(path), body, max_bytes).await?)?)
+    }
+
     fn create_post(&self, path: &str) -> Builder {
         Request::post(format!("{}{path}", self.url())).header(CONTENT_TYPE, BORSH_CONTENT_TYPE)
     }

@@ -74,7 +74,9 @@ pub(super) async fn get_statement(
         let api = api.clone();
         async move {
             let read = |pruned_end| read_statement_page(api.clone(), account, query, pruned_end);
-            read_kept_history(&api, read).await.map_err(|ApiError(problem)| problem)
+            read_kept_history(|| api.handles.storage.find_pruned_end(), read)
+                .await
+                .map_err(|ApiError(problem)| problem)
         }
     };
     respond_with_statement(version, query, None, epochs, read_page).await
@@ -82,14 +84,14 @@ pub(super) async fn get_statement(
 
 /// Calls `read` with the first kept height, if any is pruned, and again if a prune has overtaken it.
 async fn read_kept_history<T, F: Future<Output = Result<T, ApiError>>>(
-    api: &Api,
+    find_pruned_end: impl Fn() -> Option<Height>,
     read: impl Fn(Option<Height>) -> F,
 ) -> Result<T, ApiError> {
     loop {
-        let pruned_end = api.handles.storage.find_pruned_end();
+        let pruned_end = find_pruned_end();
         match read(pruned_end).await {
             Err(ApiError(Problem { code: ErrorCode::HistoryPruned, .. }))
-                if api.handles.storage.find_pruned_end() > pruned_end => {}
+                if find_pruned_end() > pruned_end => {}
             result => return result,
         }
     }
@@ -160,7 +162,7 @@ pub(super) async fn get_feed(
 ) -> Result<Json<FeedPage>, ApiError> {
     api.check_member(member)?;
     let read = |pruned_end| read_kept_feed(&api, member, query.clone(), pruned_end);
-    read_kept_history(&api, read).await
+    read_kept_history(|| api.handles.storage.find_feed_start(member), read).await
 }
 
 async fn read_kept_feed(

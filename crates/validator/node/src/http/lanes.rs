@@ -1,10 +1,15 @@
 //! Verifiable reads of a member's history: its key lanes, its feed, and the receipt of one call.
+//! Also the search of its payments.
 
 use std::time::Duration;
 
+use axum::body::Bytes;
 use axum::extract::State;
 use silverbrook_api::server::{Path, ProblemResponse, Query};
-use silverbrook_api::{Certified, Cursor, ErrorCode, LaneQuery, WaitQuery, paths};
+use silverbrook_api::{
+    Certified, Cursor, ErrorCode, LaneQuery, MAX_PAYMENT_QUERIES, PaymentMatches, PaymentSearch,
+    WaitQuery, paths,
+};
 use silverbrook_storage::{self as storage, Storage};
 use silverbrook_types::{
     CallReceipt, Height, KeyPage, Lane, LanePage, LaneStart, MemberIndex, TransferPage,
@@ -14,7 +19,7 @@ use tokio::time::{Instant, timeout_at};
 
 use super::history::read_certificate;
 use super::limits::compute_deadline;
-use super::response::{ApiError, Binary, Borsh};
+use super::response::{ApiError, Binary, Borsh, decode_body};
 use super::{Api, ApiState};
 use crate::finalized::{FinalizedEvent, FinalizedHead};
 
@@ -22,8 +27,7 @@ use crate::finalized::{FinalizedEvent, FinalizedHead};
 /// then stays within the key window.
 const REFRESH_INTERVAL: Duration = Duration::from_secs(1);
 
-/// A page, and the height at which it ends.
-type PageResult<T> = storage::Result<(LanePage<T>, Height)>;
+type PageResult<T> = storage::Result<storage::CertifiedPage<T>>;
 
 /// Read the history of a member's idempotency keys, with a proof
 ///
@@ -73,6 +77,33 @@ pub(super) async fn get_transfer_page(
     api.require_page_heights(member, query, deadline, Storage::read_transfer_page).await?;
     api.wait_for_finalized(query.after.next(), deadline).await?;
     api.read_lane_page(member, query, Storage::read_transfer_page).await.map(Borsh)
+}
+
+/// Search a member's payments by payee and reference, or by payee and amount
+///
+/// The body is a Borsh `PaymentSearch`. Only the member's own validator answers, and without a proof.
+#[utoipa::path(post, path = paths::PAYMENT_SEARCH, tag = "history",
+    params(("member" = u16, Path), WaitQuery),
+    request_body(content = Binary, content_type = "application/octet-stream"),
+    responses(ProblemResponse, (status = 200, description = "Borsh `PaymentMatches`",
+        body = Binary, content_type = "application/octet-stream")))]
+pub(super) async fn search_payments(
+    State(api): ApiState,
+    Path(member): Path<MemberIndex>,
+    Query(query): Query<WaitQuery>,
+    body: Bytes,
+) -> Result<Borsh<PaymentMatches>, ApiError> {
+    api.check_member(member)?;
+    let search: PaymentSearch = decode_body(body, "PaymentSearch")?;
+    let query_count = search.queries.len();
+    if query_count > MAX_PAYMENT_QUERIES {
+        let detail = format!("got {query_count} queries, expected at most {MAX_PAYMENT_QUERIES}");
+        return Err(ApiError::new(ErrorCode::Malformed, detail));
+    }
+    api.require_finalized(search.min_height, compute_deadline(query.wait_ms)).await?;
+    let read =
+        api.run_blocking(move |handles| Ok(handles.storage.find_payments(member, &search)?));
+    read.await.map(Borsh)
 }
 
 /// Read the receipt of one call
@@ -168,8 +199,10 @@ impl Api {
                 last_height: handles.storage.get_finalized_height(),
                 entry_limit: query.limit.unwrap_or(usize::MAX),
             };
-            let (value, height) = read_page(&handles.storage, query)?;
-            Ok(Certified { certificate: read_certificate(handles, height)?, value })
+            let (value, certificate) = read_page(&handles.storage, query)?;
+            let certificate =
+                certificate.map_or_else(|| read_certificate(handles, Height(0)), Ok)?;
+            Ok(Certified { certificate, value })
         });
         read.await
     }

@@ -168,6 +168,7 @@ fn build_routes() -> OpenApiRouter<Arc<Api>> {
         .routes(routes!(history_path::get_evidence_path))
         .routes(routes!(lanes::get_key_page))
         .routes(routes!(lanes::get_transfer_page))
+        .routes(routes!(lanes::search_payments))
         .routes(routes!(lanes::get_call_receipt))
         .routes(routes!(history::get_audit_bundle))
         .routes(routes!(epochs::get_epochs))

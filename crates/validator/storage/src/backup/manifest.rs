@@ -16,6 +16,7 @@ use crate::epochs::{ADDRESSES_NAME, EPOCHS_NAME};
 use crate::error::{IoContext, tolerate_loss};
 use crate::frame::{is_value_intact, read_value, write_value};
 use crate::history::HISTORY_NAME;
+use crate::own_log::OWN_LOG_NAME;
 use crate::quotas::QUOTAS_NAME;
 use crate::retention::{PRUNED_GAPS_NAME, RETENTION_NAME};
 use crate::snapshot::{DAMAGED_SUFFIX, SNAPSHOTS_NAME};
@@ -26,7 +27,7 @@ const MANIFEST_NAME: &str = "manifest";
 const PENDING_UPDATE_NAME: &str = "update.pending";
 
 /// The files and subdirectories that a manifest covers.
-const CONTENTS: [(&str, Lifetime); 12] = [
+const CONTENTS: [(&str, Lifetime); 13] = [
     (MARKER_NAME, Lifetime::Rewritten),
     (HEIGHTS_NAME, Lifetime::Rewritten),
     (RETENTION_NAME, Lifetime::Rewritten),
@@ -38,6 +39,7 @@ const CONTENTS: [(&str, Lifetime); 12] = [
     (PROOFS_NAME, Lifetime::Removable),
     (SNAPSHOTS_NAME, Lifetime::Removable),
     (EVIDENCE_NAME, Lifetime::Permanent),
+    (OWN_LOG_NAME, Lifetime::Permanent),
     (QUOTAS_NAME, Lifetime::Permanent),
 ];
 

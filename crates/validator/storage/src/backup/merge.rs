@@ -21,6 +21,7 @@ use crate::error::{IoContext, tolerate_loss};
 use crate::frame::{is_value_intact, write_value};
 use crate::height_log::HeightLog;
 use crate::history::{HISTORY_NAME, History, get_last_height};
+use crate::own_log::merge_own_log;
 use crate::quotas::{QUOTAS_NAME, list_quota_files};
 use crate::retention::write_pruned_heights;
 use crate::snapshot::{self, SNAPSHOTS_NAME, Snapshots};
@@ -70,6 +71,8 @@ pub(super) fn merge_state(
     copied_bytes += write_seals(target, epochs.list_all_seals(), last_height)?;
     copied_bytes += merged.log.merge_from(&history.log, end.0)?;
     merge_pruned_heights(&history, &merged, last_height)?;
+    // After the pruned heights were read, because a prune writes their pages first.
+    copied_bytes += merge_own_log(source, target, last_height)?;
     let previous_height = read_aggregate_height(target)?;
     let is_useful = |&(height, _): &_| previous_height < Some(height) && height <= last_height;
     if let Some(aggregate) = aggregate.filter(is_useful) {

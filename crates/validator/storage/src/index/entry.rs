@@ -14,6 +14,8 @@ enum KeyKind {
     Chain,
     Reference,
     AccountCount,
+    /// Only in the index of the own log.
+    Payment,
 }
 
 /// Its change is the number of accounts that the batch opened.
@@ -45,6 +47,10 @@ pub(crate) fn compute_request_key(key: RequestKey) -> u64 {
 
 pub(crate) fn get_chain_key(chain: ChainIndex) -> u64 {
     create_key(KeyKind::Chain, chain.as_usize() as u64)
+}
+
+pub(crate) fn compute_payment_key(term: &[u8]) -> u64 {
+    create_key(KeyKind::Payment, hash_parts(&[term]))
 }
 
 /// `None` for the default reference, which is not indexed.

@@ -18,7 +18,8 @@ use rangemap::RangeSet;
 use silverbrook_types::Height;
 
 pub(crate) use self::entry::{
-    ACCOUNT_COUNT_KEY, compute_reference_key, compute_request_key, get_account_key, get_chain_key,
+    ACCOUNT_COUNT_KEY, compute_payment_key, compute_reference_key, compute_request_key,
+    get_account_key, get_chain_key,
 };
 use self::entry::{Entry, compute_entries};
 use self::run::{RUN_EXTENSION, Run};
@@ -127,6 +128,23 @@ impl Index {
         view
     }
 
+    /// All parts, which need not be consecutive, and their heights.
+    pub fn collect_all_parts(&self) -> (View<'_>, RangeSet<u64>) {
+        let table = self.table.read();
+        let parts = table.parts.values().map(|part| (part.heights.clone(), part.clone())).collect();
+        (View { index: self, parts, shortfall: None }, table.indexed.clone())
+    }
+
+    /// Adds a part with a key and a height for each entry, to an index that is not that of the batches.
+    pub fn insert_keys(&self, heights: Range<u64>, mut keys: Vec<(u64, u64)>) {
+        keys.sort_unstable();
+        keys.dedup();
+        let entries = keys.into_iter().map(|(key, height)| Entry { key, height, change: 0 });
+        let part =
+            Part { heights, first_timestamp_ms: 0, source: Source::Buffer(entries.collect()) };
+        self.table.write().insert(part);
+    }
+
     fn index_height(&self, history: &History, height: Height) -> Result<()> {
         let finalized = history.read_batch(height)?;
         let part = Part {
@@ -162,17 +180,51 @@ impl View<'_> {
     pub fn find_heights(&self, key: u64, heights: Range<u64>, limit: usize) -> Result<Vec<u64>> {
         let mut found = Vec::new();
         for (share, part) in self.intersect(heights) {
-            match &part.source {
-                _ if found.len() >= limit => break,
-                Source::Buffer(entries) => found.extend(find_entry(entries, key).map(|e| e.height)),
-                Source::Run(run) => {
-                    let result = run.find_heights(key, &share, limit - found.len());
-                    found
-                        .extend(result.map_err(|error| self.index.handle_read_error(part, error))?);
-                }
+            if found.len() >= limit {
+                break;
             }
+            found.extend(self.search_part(part, key, share, limit - found.len())?);
         }
         Ok(found)
+    }
+
+    /// The last `limit` of `heights` that have an entry for `key`, in decreasing order.
+    pub fn find_last_heights(
+        &self,
+        key: u64,
+        heights: Range<u64>,
+        limit: usize,
+    ) -> Result<Vec<u64>> {
+        let mut found = Vec::new();
+        for (share, part) in self.intersect(heights).rev() {
+            if found.len() >= limit {
+                break;
+            }
+            let all = self.search_part(part, key, share, usize::MAX)?;
+            found.extend(all.into_iter().rev().take(limit - found.len()));
+        }
+        Ok(found)
+    }
+
+    fn search_part(
+        &self,
+        part: &Arc<Part>,
+        key: u64,
+        heights: Range<u64>,
+        limit: usize,
+    ) -> Result<Vec<u64>> {
+        match &part.source {
+            Source::Buffer(entries) => {
+                let first =
+                    entries.partition_point(|entry| entry.get_position() < (key, heights.start));
+                let matching = entries[first..]
+                    .iter()
+                    .take_while(|entry| entry.get_position() < (key, heights.end));
+                Ok(matching.map(|entry| entry.height).take(limit).collect())
+            }
+            Source::Run(run) => (run.find_heights(key, &heights, limit))
+                .map_err(|error| self.index.handle_read_error(part, error)),
+        }
     }
 
     /// The net change of the account `key` in `heights`.
@@ -215,7 +267,10 @@ impl View<'_> {
         self.parts.last().map_or(0, |(share, _)| share.start)
     }
 
-    fn intersect(&self, heights: Range<u64>) -> impl Iterator<Item = (Range<u64>, &Arc<Part>)> {
+    fn intersect(
+        &self,
+        heights: Range<u64>,
+    ) -> impl DoubleEndedIterator<Item = (Range<u64>, &Arc<Part>)> {
         self.parts.iter().filter_map(move |(share, part)| {
             let common = share.start.max(heights.start)..share.end.min(heights.end);
             (!common.is_empty()).then_some((common, part))

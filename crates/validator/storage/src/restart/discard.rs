@@ -14,6 +14,7 @@ use crate::frame::{FrameReader, write_value};
 use crate::height_log::{ACTIVE_NAME, HeightLog};
 use crate::history::HISTORY_NAME;
 use crate::index::INDEX_NAME;
+use crate::own_log::{OWN_INDEX_NAME, OWN_LOG_NAME, keep_pages_through};
 use crate::segment::{EXTENSION, SegmentWriter};
 use crate::snapshot::SNAPSHOTS_NAME;
 use crate::storage::PROOFS_NAME;
@@ -23,7 +24,7 @@ use crate::{Result, Storage, StorageError};
 
 const LOG_NAMES: [&str; 2] = [HISTORY_NAME, PROOFS_NAME];
 /// The directories whose files derive from the history, and are named after their heights.
-const DERIVED_NAMES: [&str; 2] = [SNAPSHOTS_NAME, INDEX_NAME];
+const DERIVED_NAMES: [&str; 4] = [SNAPSHOTS_NAME, INDEX_NAME, OWN_INDEX_NAME, OWN_LOG_NAME];
 
 impl Storage {
     /// Fails if `epochs` has a restart, after its first `stored_count` seals, that discards stored data.
@@ -73,6 +74,7 @@ impl LockedDirectory {
     ) -> Result<Option<PathBuf>> {
         let root = &self.root;
         let target = get_discard_directory(root, restart_digest);
+        keep_pages_through(root, height)?;
         for name in DERIVED_NAMES {
             let directory = root.get_child(name);
             for file_name in directory.list()? {
@@ -117,7 +119,7 @@ pub(super) fn get_discard_directory(root: &Directory, restart_digest: Digest) ->
     root.get_child(&format!("discarded-{:.16}", restart_digest.to_string()))
 }
 
-/// The greatest height of any batch, proof, snapshot, index file, aggregate or watermark.
+/// The greatest height of any batch, proof, snapshot, index file, page of the own log, aggregate or watermark.
 pub(crate) fn find_highest_stored_height(root: &Directory) -> Result<Height> {
     let mut heights = Vec::from_iter(read_aggregate_height(root)?);
     for name in DERIVED_NAMES {

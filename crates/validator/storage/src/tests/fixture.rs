@@ -12,6 +12,7 @@ use silverbrook_types::SigningDomain;
 use silverbrook_types::*;
 use tempfile::TempDir;
 
+use crate::own_log::{extend_own_log, write_member};
 use crate::workers::{compact_files, index_history};
 use crate::{Options, Recovered, Storage};
 
@@ -154,6 +155,7 @@ impl Ledger {
         };
         let (storage, recovered) = Storage::open(directory, self.get_root(), options)?;
         storage.record_owners(&self.states[0]);
+        write_member(&storage.store.root, MemberIndex(0))?;
         Ok((storage, recovered))
     }
 
@@ -233,7 +235,7 @@ pub fn get_voted_round(recovered: &Recovered) -> Option<u64> {
 /// Does all pending background work on this thread. A step that finds damage fails once.
 pub fn finish_maintenance(storage: &Storage) {
     let is_stopping = AtomicBool::new(false);
-    for step in [index_history, compact_files, index_history] {
+    for step in [index_history, compact_files, index_history, extend_own_log] {
         let is_done = |_| matches!(step(&storage.store, &is_stopping), Ok(false));
         assert!((0..10_000).any(is_done));
     }

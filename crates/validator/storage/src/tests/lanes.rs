@@ -1,15 +1,22 @@
 //! Lane pages, verified as a client verifies them.
 
 use itertools::iproduct;
-use silverbrook_types::{Height, Lane, LaneStart, MemberIndex};
+use silverbrook_types::{FinalityCertificate, Height, Lane, LaneStart, MemberIndex};
 
 use super::fixture::*;
 use crate::frame::write_value;
 use crate::retention::RETENTION_NAME;
 use crate::*;
 
+/// Returns its height.
+fn check_certificate(ledger: &Ledger, certificate: Option<FinalityCertificate>) -> Height {
+    let certificate = certificate.unwrap();
+    assert_eq!(certificate, ledger.get_batch(certificate.statement.height.0).certificate);
+    certificate.statement.height
+}
+
 /// Reads and verifies all pages of a key lane, or else of the feed. Returns the links' heights.
-fn read_chain(
+pub fn read_chain(
     ledger: &Ledger,
     storage: &Storage,
     (member, lane): (u16, Option<Lane>),
@@ -20,13 +27,15 @@ fn read_chain(
     loop {
         let query = LaneQuery { member, start, last_height, entry_limit: 5 };
         start.after = if let Some(lane) = lane {
-            let (page, end) = storage.read_key_page(query, lane)?;
+            let (page, certificate) = storage.read_key_page(query, lane)?;
+            let end = check_certificate(ledger, certificate);
             page.verify(member, lane, start, ledger.get_batch(end.0).header()).unwrap();
             heights.extend(page.links.iter().map(|link| link.height.0));
             assert_eq!(page.is_caught_up, end == last_height);
             end
         } else {
-            let (page, end) = storage.read_transfer_page(query)?;
+            let (page, certificate) = storage.read_transfer_page(query)?;
+            let end = check_certificate(ledger, certificate);
             page.verify(member, start, ledger.get_batch(end.0).header()).unwrap();
             heights.extend(page.links.iter().map(|link| link.height.0));
             end

@@ -8,6 +8,7 @@ pub(crate) mod faults;
 mod fixture;
 mod fuzz;
 mod lanes;
+mod own_log;
 mod queries;
 mod restarts;
 mod retention;

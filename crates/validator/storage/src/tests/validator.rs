@@ -33,6 +33,12 @@ impl<'a> Validator<'a> {
         validator
     }
 
+    /// Stops the validator and starts it again.
+    pub fn reopen(self) -> Self {
+        drop(self.storage);
+        Self { storage: self.ledger.open(self.directory.path()).0, ..self }
+    }
+
     /// Writes a snapshot and an aggregate.
     pub fn write_checkpoint(&self, height: u64) {
         self.ledger.write_snapshot(&self.storage, height).unwrap();

@@ -49,25 +49,27 @@ fn heights_that_a_backfill_adds_during_a_prune_are_kept() {
 }
 
 #[test]
-fn prune_writes_a_retention_that_a_running_validator_of_any_release_reads() {
-    let ledger = Ledger::generate(30, 1);
-    let validator = Validator::new(&ledger, 1..31, 30);
-    validator.archive_and_prune(PRUNE_ALL);
-    let bytes = fs::read(validator.directory.path().join("retention")).unwrap();
-    assert_eq!(bytes[8..10], 1u16.to_le_bytes());
-}
-
-#[test]
-fn pruning_frees_space_on_a_full_disk() {
+fn pruning_frees_space_on_a_full_disk_as_far_as_the_own_log_is_durable() {
     let ledger = Ledger::generate(100, 3);
-    let Validator { storage, directory, archives, .. } = Validator::new(&ledger, 1..101, 100);
-    drop(storage);
-    let (data, epochs) = (directory.path(), &ledger.epochs);
-    extend_archives(data, epochs, archives.path(), IGNORE_PROGRESS).unwrap();
-    run_on_full_disk(|| prune_history(data, epochs, archives.path(), PRUNE_ALL, IGNORE_PROGRESS))
+    // Height 56 is the last checkpoint from which the history continues an own log that ends at 60.
+    for (own_log_height, expected) in [(100, Height(87)), (60, Height(56))] {
+        let validator = Validator::new(&ledger, 1..own_log_height + 1, own_log_height);
+        validator.storage.start_own_log(silverbrook_types::MemberIndex(0)).unwrap();
+        finish_maintenance(&validator.storage);
+        let validator = validator.reopen();
+        ledger.finalize(&validator.storage, own_log_height + 1..=100);
+        validator.write_checkpoint(100);
+        let Validator { storage, directory, archives, .. } = validator;
+        drop(storage);
+        let (data, epochs) = (directory.path(), &ledger.epochs);
+        extend_archives(data, epochs, archives.path(), IGNORE_PROGRESS).unwrap();
+        run_on_full_disk(|| {
+            prune_history(data, epochs, archives.path(), PRUNE_ALL, IGNORE_PROGRESS)
+        })
         .unwrap();
-    let (storage, _) = ledger.open(data);
-    assert_eq!((storage.find_first_unpruned(), storage.list_gaps()), (Height(87), vec![]));
+        let (storage, _) = ledger.open(data);
+        assert_eq!((storage.find_first_unpruned(), storage.list_gaps()), (expected, vec![]));
+    }
 }
 
 #[test]
