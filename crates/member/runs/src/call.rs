@@ -15,7 +15,7 @@ use crate::error::Result;
 use crate::guard::{Attachment, create_call_guard};
 use crate::matching::{Class, Matcher};
 use crate::programs::ProgramPayments;
-use crate::sender::{RequestEnd, Sender};
+use crate::sender::{RequestEnd, Sender, is_key_used};
 use crate::{Doubt, Index, Ledger, LedgerTime, PaymentFile, PaymentRow, SavedCall, Turn};
 
 /// The last bytes of a generated key are a checksum of the others.
@@ -82,6 +82,8 @@ impl<L: Ledger> CallChecker<'_, L> {
         let Self { ledger, index, call, options, .. } = *self;
         let (key, mut previous_id, mut first_expiry_ms) =
             (options.key.compute_digest(), None, None);
+        // The height of the last signature, through which the key is unused.
+        let mut unused_height = None;
         loop {
             let checked = self.turn.wait_for_lock(ledger, index).await?;
             // A retry under the printed key may have overtaken this command.
@@ -90,6 +92,12 @@ impl<L: Ledger> CallChecker<'_, L> {
                 && last_key == parse_generated_key(&options.key)
             {
                 return Ok(CallEnd::SavedEarlier(saved));
+            }
+            // So may a call of a gateway, which is in no index.
+            if let Some(after) = unused_height.replace(checked.height)
+                && is_key_used(ledger, key, after, checked.height).await?
+            {
+                return Ok(CallEnd::Unknown("another call has used this command's key".to_owned()));
             }
             let mut calls = vec![Call { key: Some(key), ..call.clone() }];
             calls.extend(self.check_at(checked).await?.create_calls(key));

@@ -2,7 +2,8 @@
 //!
 //! Requests that share a key exclude each other unless the later one's `checked_height` covers the
 //! earlier one. The sender raises a request's height only over links that share no key with it, so
-//! it executes only while its check is current, and signing it again is safe.
+//! it executes only while its check is current, and signing it again is safe. It sees only the checked
+//! payments of the lane `keys`, so there its caller reads the key's uses and signs again.
 
 use std::collections::HashMap;
 use std::time::Duration;
@@ -11,7 +12,9 @@ use futures_util::FutureExt;
 use futures_util::future::{LocalBoxFuture, MaybeDone, join_all, maybe_done};
 use silverbrook_client::ClientError;
 use silverbrook_types::limits::KEY_WINDOW_MS;
-use silverbrook_types::{Call, KeyedRequest, Lane, ROW_GUARD_ANNOTATION, RequestId, SignedRequest};
+use silverbrook_types::{
+    Call, Height, KeyDigest, KeyedRequest, Lane, ROW_GUARD_ANNOTATION, RequestId, SignedRequest,
+};
 use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::ledger::{CheckedPage, read_checked_requests};
@@ -39,7 +42,8 @@ pub(crate) struct Sender<'a, L, T> {
 pub(crate) enum RequestEnd {
     /// With the result of each call, and the time since the request was first sent.
     Saved(Vec<SavedCall>, Duration),
-    /// Another command's request was ordered first, so this one never executes. With its last id.
+    /// Another command's request was ordered first, or this one needs a later height than the sender may give
+    /// it. With its last id.
     Preempted(Option<RequestId>),
     Expired,
     /// With the cause.
@@ -173,8 +177,15 @@ impl<'a, L: Ledger, T> Sender<'a, L, T> {
         let expired =
             self.pending.extract_if(.., |request| request.expiry_ms < page.end.timestamp_ms);
         ends.extend(expired.map(|request| (request.tag, RequestEnd::Expired)));
+        let is_stale = |request: &PendingRequest<T>| {
+            request.checked_ms + KEY_WINDOW_MS < page.end.timestamp_ms
+        };
+        if self.lane == Lane::Keys {
+            let stale = self.pending.extract_if(.., |request| is_stale(request));
+            ends.extend(stale.map(PendingRequest::into_preempted));
+        }
         for request in &mut self.pending {
-            if request.checked_ms + KEY_WINDOW_MS < page.end.timestamp_ms {
+            if is_stale(request) {
                 request
                     .sign_and_send(self.ledger, self.lane, page.end)
                     .map_err(|error| error.to_string())?;
@@ -217,6 +228,25 @@ impl<'a, T> PendingRequest<'a, T> {
         self.sending = maybe_done(ledger.send_request(signed.clone(), timeout).boxed_local());
         Ok(signed)
     }
+}
+
+/// Whether the lane `keys` may have `key` above `after` and through `last`.
+pub(crate) async fn is_key_used(
+    ledger: &impl Ledger,
+    key: KeyDigest,
+    mut after: Height,
+    last: Height,
+) -> Result<bool, ClientError> {
+    while after < last {
+        let page = ledger.read_keys(after, Duration::ZERO).await?;
+        let requests =
+            page.links.iter().filter(|link| link.height <= last).flat_map(|link| &link.entries);
+        if page.gap.is_some() || requests.flat_map(|it| &it.calls).any(|call| call.key == key) {
+            return Ok(true);
+        }
+        after = page.end.height;
+    }
+    Ok(false)
 }
 
 /// Waits up to [`POLL_WAIT`] for a link of `lane`.

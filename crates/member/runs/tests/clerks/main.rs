@@ -1,6 +1,7 @@
 //! Drives the production logic of payments against a mock ledger.
 
 mod corrections;
+mod generated_keys;
 mod host;
 mod invoices;
 mod ledger;

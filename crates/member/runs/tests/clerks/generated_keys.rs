@@ -1,0 +1,34 @@
+//! A command's generated key is used elsewhere while its request is in flight.
+
+use std::time::Duration;
+
+use silverbrook_runs::{CallChecker, CallEnd, CallOptions, Turn, generate_key};
+use silverbrook_types::Call;
+use tokio::time::Instant;
+
+use crate::host::{Host, create_call};
+use crate::ledger::DAY;
+
+#[tokio::test(start_paused = true)]
+async fn held_command_does_not_pay_a_key_that_a_gateway_has_paid_meanwhile() {
+    for is_overtaken in [false, true] {
+        let (Host { ledger, index }, call) = (&Host::new(), &create_call(0, 3, 5, "Fee"));
+        let options = &CallOptions {
+            key: generate_key(),
+            is_repeat: false,
+            earliest_payment_ms: 0,
+            refuses_once: false,
+        };
+        let mut checker = CallChecker { ledger, index, call, options, turn: Turn::default() };
+        let mut retry =
+            is_overtaken.then(|| Call { key: Some(options.key.compute_digest()), ..call.clone() });
+        ledger.delay_next_request(Duration::from_secs(50));
+        let payment = checker.pay_new_key(Duration::from_secs(60), Instant::now() + DAY, |_| {
+            retry.take().into_iter().for_each(|call| ledger.execute_keyless_call(call));
+        });
+        let end = ledger.run_beside(payment).await.unwrap();
+        ledger.drain_mempool().await;
+        assert_eq!(ledger.list_payments().len(), 1, "{end:?}");
+        assert_eq!(matches!(end, CallEnd::Saved(_)), !is_overtaken, "{end:?}");
+    }
+}
