@@ -26,7 +26,6 @@ use crate::{
 const MAX_HEDGE_DELAY: Duration = Duration::from_secs(5);
 /// Allowance for forwarding a request and waiting for the next batch.
 const ORDERING_DELAY: Duration = Duration::from_millis(250);
-const EXCLUSION_TIMEOUT: Duration = Duration::from_secs(2);
 const RESOLUTION_RETRY_DELAY: Duration = Duration::from_secs(1);
 
 struct Submission {
@@ -80,24 +79,6 @@ impl Client {
             failures.check_not_pruned(self)?;
             Err(ClientError::Timeout { timeout, last_error: last_error.lock().clone() })
         })
-    }
-
-    /// Sends `request`, which a row guard conflicts with, and returns whether a validator refuses it for
-    /// good. Validators of release 2 ignore row guards, and so may still execute it.
-    pub async fn confirm_exclusion(&self, request: &SignedRequest) -> bool {
-        let body = Bytes::from(encode(request));
-        let call = move |client: Client, validator| {
-            let body = body.clone();
-            async move {
-                match client.get_endpoint(validator).post_attempt(paths::REQUESTS, body, true).await
-                {
-                    Err(error) if is_key_refusal(&error) => Ok(Some(true)),
-                    result => result.map(|_: RequestStatus| Some(false)),
-                }
-            }
-        };
-        let schedule = Schedule::new(EXCLUSION_TIMEOUT, MIN_HEDGE_DELAY);
-        self.call_with_failover(schedule, &LastError::default(), call).await.unwrap_or(false)
     }
 
     /// Fetches the receipt of the call of `member` that holds the operation at `position`.
