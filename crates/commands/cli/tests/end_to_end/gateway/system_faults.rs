@@ -101,7 +101,7 @@ fn wrong_clock_is_named_and_leaves_no_call_that_is_paid_later() {
 
 #[test]
 #[ignore = "needs the Debian package libfaketime"]
-fn daily_limit_is_not_final_while_another_gateway_may_be_in_the_next_day() {
+fn refusal_before_midnight_excludes_a_request_under_the_next_days_limit() {
     let (_machine, workspace) = (lock_machine(), Workspace::new());
     let devnet = workspace.start_devnet("--accounts 8");
     let token =
@@ -118,8 +118,12 @@ fn daily_limit_is_not_final_while_another_gateway_may_be_in_the_next_day() {
     caller.wait_until_ready();
     let result = caller.post_transfers("first", create_body(0, 1, 2));
     assert_eq!(result["results"][0]["status"], "applied", "{result}");
-    let refusal = send_once(caller.create_post("/v1/transfers", "second", create_body(0, 1, 2)));
-    assert_eq!(refusal["code"], "request_expired");
+    let (height, lifetime_ms) =
+        (Height(result["height"].as_u64().unwrap()), (offset_s as u64 + 120) * 1000);
+    let held = HeldRequest::sign(&workspace, &devnet, "second", height, lifetime_ms);
+    let refusal = caller.post_transfers("second", create_body(0, 1, HeldRequest::AMOUNT));
+    assert_eq!(refusal["code"], "limit_exceeded");
+    assert!(!held.try_execute(), "the refused call executed");
 }
 
 #[test]
