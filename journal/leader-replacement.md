@@ -49,6 +49,7 @@ it again, because a faulty leader may have shown it to the successor alone. This
 - The link test first ran whenever a batch was late. Its probes raised the p99 of a loaded leader on circuit 1 from 0.95 to 1.3 s. It now needs the ordinary probes to be late too.
 - An overloaded leader reads replies late, and resigned. Exempting leaders with a large batch also exempted 3 of 12 lossy ones, whose requests arrive in bursts. The exemption now follows the load.
 - Under collusion at 400, an honest successor resigned 1.3 s into its term, while its first large batches filled its link. The test now starts 2.5 s into a term.
+- An overloaded honest leader once exceeded a `proof` timer of 2 `T`, so it became 3 `T`. Two leaders that stall with full batches then cost 6.3 s instead of 4.7. Without the link test's probes that leader kept its term at 2 `T` on 4 seeds, so it is 2 `T` again.
 - Requiring under 12% of timely replies missed 2 of 24 lossy leaders, and 25% none. The limit is 20%.
 - The timeout of a stale proposal shared the limit of silence, which grows with large batches. After an outage, it took 0.5 s longer.
 - A simulated pause closed its links 2 s later if the machine was in another pause by then. So a throttled voter first looked like a halt.

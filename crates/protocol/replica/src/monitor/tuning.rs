@@ -30,6 +30,8 @@ pub struct ReplacementTuning {
     /// L1: the cost of a batch that adds a millisecond to the allowance, and the largest allowance.
     pub cost_per_allowance_ms: u64,
     pub max_allowance_percent: u64,
+    /// L3, L4: the largest allowance for one proof or certificate. A faulty leader can claim it.
+    pub step_allowance_percent: u64,
     /// L1: `T` grows after each run of this many terms that finalize nothing.
     pub terms_per_backoff: u64,
     /// R3: the leader's clock stops once no batch has arrived for this long...
@@ -64,6 +66,7 @@ impl Default for ReplacementTuning {
             quorum_delay_factor: 4,
             cost_per_allowance_ms: 5,
             max_allowance_percent: 200,
+            step_allowance_percent: 100,
             terms_per_backoff: 8,
             clock_stall_percent: 25,
             clock_stopped_percent: 300,
@@ -107,14 +110,15 @@ impl ReplacementTuning {
         let (timeout_ms, allowance_ms) = (deadlines.timeout_ms, deadlines.allowance_ms);
         let scale = |percent: u64| timeout_ms * percent / 100;
         let quorum_ms = self.quorum_delay_factor * response_delay_ms.min(timeout_ms);
-        let step_ms = timeout_ms.max(quorum_ms);
+        let step_ms =
+            timeout_ms.max(quorum_ms) + allowance_ms.min(scale(self.step_allowance_percent));
         Timeouts {
             silence_ms: scale(self.silence_percent) + allowance_ms / 4,
-            proof_ms: step_ms + allowance_ms,
+            proof_ms: step_ms,
             finality_ms: scale(self.finality_percent) + allowance_ms + quorum_ms,
             stale_proposal_ms: scale(self.stale_proposal_percent),
             entry_ms: scale(self.entry_percent).max(quorum_ms),
-            certificate_ms: step_ms + allowance_ms.min(timeout_ms),
+            certificate_ms: step_ms,
             late_votes_ms: scale(self.late_votes_percent).max(quorum_ms) + deadlines.load_ms / 4,
             late_batch_ms: scale(self.late_batch_percent).max(quorum_ms) + allowance_ms,
             slow_period_ms: scale(self.slow_period_percent),

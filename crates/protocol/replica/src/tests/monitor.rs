@@ -103,7 +103,7 @@ fn l2_silence_counts_only_while_a_batch_is_unfinalized() {
 
 #[test]
 fn l3_proof_timeout_allows_for_bounded_cost_and_new_rounds_do_not_extend_it() {
-    for (cost, expected_ms) in [(0, 1020), (2500, 1520), (80_000, 3020)] {
+    for (cost, expected_ms) in [(0, 1020), (2500, 1520), (80_000, 2020)] {
         let mut fixture = Fixture::create_idle();
         fixture.observation.ordered_height = Height(1);
         fixture.monitor.append_batch(fixture.now, Height(1), cost);
