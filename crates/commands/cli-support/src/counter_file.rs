@@ -7,7 +7,7 @@ use std::path::PathBuf;
 
 use crate::files::sync_parent;
 
-/// A command still works without the file, as in a read-only directory.
+/// A failed write, as on a full disk, does not withhold the result of a command.
 pub(crate) struct CounterFile {
     path: PathBuf,
     /// The last value that this process has read or stored. `None` for a missing or damaged file.

@@ -121,7 +121,8 @@ impl<'a> PageReader<'a> {
             let stored = client.get_persistent_height().filter(|record| {
                 self.has_read_page && record.find_discarding_restart(client.epochs()).is_none()
             });
-            let verified = header.as_ref().map(HeightRecord::from_header).or(stored);
+            let verified =
+                header.map(|it| HeightRecord::from_header(client.epochs(), &it)).or(stored);
             // The read may wait for a discarded height until its timeout.
             let result = tokio::select! {
                 result = read_page() => result,

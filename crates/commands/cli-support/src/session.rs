@@ -38,7 +38,7 @@ pub struct Session {
     /// The key that signs access tokens.
     access_key_file: Option<(PathBuf, KeyKind)>,
     keys: KeySource,
-    state_guard: StateGuard,
+    pub(crate) state_guard: StateGuard,
     /// Whether enough validators have answered the query for newer epochs.
     epoch_refresh: OnceLock<bool>,
     /// Where commands keep their caches: beside the profile.
@@ -54,6 +54,15 @@ enum KeySource {
 impl LedgerArguments {
     /// Asks the validators for the epochs and addresses that the cache lacks.
     pub fn open_session(&self) -> Result<Session, InputError> {
+        let session = self.open_offline_session()?;
+        match &session.state_guard.write_error {
+            Some(message) => Err(InputError(message.clone())),
+            None => session.check_epochs(),
+        }
+    }
+
+    /// Like [`Self::open_session`], for a server that also stores the verified height in its own data.
+    pub fn open_server_session(&self) -> Result<Session, InputError> {
         self.open_offline_session()?.check_epochs()
     }
 

@@ -1,15 +1,12 @@
 //! JSON views of accounts and history. They carry no proof, so ask a validator that you trust.
 
-use std::fmt;
-use std::str::FromStr;
-
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use silverbrook_types::{
-    AccountId, Amount, FeedTransfer, Height, MemberIndex, Reference, RequestId, Transfer,
+    AccountId, Amount, FeedTransfer, Height, MemberIndex, Reference, RequestId, Timeline, Transfer,
 };
 use utoipa::{IntoParams, ToSchema};
 
-use crate::{Delimiter, ErrorCode, Problem};
+use crate::{Cursor, Delimiter, ErrorCode, PageCursor, Problem};
 
 /// The entries in a page of a statement or feed, if the query has no `limit`.
 pub const DEFAULT_PAGE_ENTRIES: usize = 100;
@@ -26,19 +23,6 @@ pub struct AccountRecord {
     #[schema(value_type = u64)]
     pub height: Height,
 }
-
-/// The position of an operation in the ledger's total order, written `height-index`. It means the
-/// same on every validator.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-#[serde(into = "String", try_from = "String")]
-pub struct Cursor {
-    pub height: Height,
-    pub index: u32,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("expected a cursor of the form height-index, such as 120-0")]
-pub struct CursorError;
 
 /// What the caller signed.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -112,7 +96,7 @@ pub struct StatementQuery {
     pub to_height: Option<Height>,
     /// The `next_cursor` of the previous page.
     #[param(value_type = Option<String>)]
-    pub cursor: Option<Cursor>,
+    pub cursor: Option<PageCursor>,
     /// Entries in the page, at most 1,000. Default: 100 in JSON, and the whole statement in CSV.
     pub limit: Option<usize>,
     /// In CSV, the other fields of the page are in the headers `to-height`, `opening-balance`,
@@ -155,7 +139,7 @@ pub struct StatementPage {
     pub entries: Vec<StatementEntry>,
     /// Null on the last page. An earlier page may be short.
     #[schema(value_type = Option<String>)]
-    pub next_cursor: Option<Cursor>,
+    pub next_cursor: Option<PageCursor>,
     /// Present if the query has no start, and the history through this height is pruned.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<u64>)]
@@ -184,7 +168,7 @@ pub struct StatementEntry {
 pub struct FeedQuery {
     /// The `next_cursor` of the previous page. Default: the first height that is kept.
     #[param(value_type = Option<String>)]
-    pub cursor: Option<Cursor>,
+    pub cursor: Option<PageCursor>,
     /// The feed ends at this height. Default: the latest.
     #[param(value_type = Option<u64>)]
     pub to_height: Option<Height>,
@@ -201,7 +185,7 @@ pub struct FeedQuery {
 pub struct FeedPage {
     pub entries: Vec<FeedEntry>,
     #[schema(value_type = String)]
-    pub next_cursor: Cursor,
+    pub next_cursor: PageCursor,
     /// The validator's height when it read the page, or else `to_height`.
     #[schema(value_type = u64)]
     pub height: Height,
@@ -252,7 +236,8 @@ impl StatementQuery {
 
     /// The query from `first_height` on, if it names no start and asks for no entry below that.
     pub fn skip_pruned(&self, first_height: Height) -> Option<Self> {
-        let mut bounds = self.to_height.into_iter().chain(self.cursor.map(|cursor| cursor.height));
+        let mut bounds =
+            self.to_height.into_iter().chain(self.cursor.map(|cursor| cursor.position.height));
         (self.from_height.is_none() && bounds.all(|height| height >= first_height))
             .then_some(Self { from_height: Some(first_height), ..*self })
     }
@@ -262,12 +247,22 @@ impl FeedQuery {
     /// The height that must be finalized before the query has an answer. No page has a `next_cursor`
     /// beyond the next height, so a later cursor is another ledger's, and would skip transfers.
     pub fn get_required_height(&self) -> Height {
-        self.to_height.unwrap_or_default().max(self.cursor.unwrap_or_default().height.previous())
+        self.to_height.unwrap_or_default().max(self.get_start().height.previous())
+    }
+
+    /// The position of the first entry that the page may have.
+    pub fn get_start(&self) -> Cursor {
+        self.cursor.unwrap_or_default().position
+    }
+
+    /// Fails if the cursor is not valid on the timeline `known`.
+    pub fn check_timeline(&self, known: Timeline) -> Result<(), Problem> {
+        self.cursor.map_or(Ok(()), |cursor| cursor.check_timeline(known, None))
     }
 
     /// The query from `first_height` on, if it has no cursor and does not end below that.
-    pub fn skip_pruned(&self, first_height: Height) -> Option<Self> {
-        let cursor = Some(Cursor { height: first_height, index: 0 });
+    pub fn skip_pruned(&self, first_height: Height, timeline: Timeline) -> Option<Self> {
+        let cursor = Some(PageCursor::from_height(first_height, timeline));
         (self.cursor.is_none() && self.to_height.is_none_or(|height| height >= first_height))
             .then(|| Self { cursor, ..self.clone() })
     }
@@ -286,9 +281,10 @@ impl FeedPage {
     /// because its caller would conclude that the transfer was never made.
     pub fn mark_pruned(self, query: &FeedQuery, first_height: Height) -> Result<Self, Problem> {
         if query.reference.is_some() && self.entries.is_empty() && self.is_caught_up {
+            let cursor = PageCursor::from_height(first_height, self.next_cursor.timeline);
             let detail = format!(
                 "no transfer from height {first_height} on has this reference, and the earlier \
-                 heights are pruned; search an archive, or accept that with the cursor {first_height}-0"
+                 heights are pruned; search an archive, or accept that with the cursor {cursor}"
             );
             let problem = Problem::new(ErrorCode::HistoryPruned, detail);
             return Err(Problem { first_height: Some(first_height), ..problem });
@@ -325,34 +321,4 @@ fn serialize_reference<S: Serializer>(reference: &str, serializer: S) -> Result<
 
 fn deserialize_reference<'de, D: Deserializer<'de>>(deserializer: D) -> Result<String, D::Error> {
     Ok(Option::deserialize(deserializer)?.unwrap_or_else(|| ABSENT_REFERENCE.to_owned()))
-}
-
-impl fmt::Display for Cursor {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "{}-{}", self.height, self.index)
-    }
-}
-
-impl FromStr for Cursor {
-    type Err = CursorError;
-
-    fn from_str(text: &str) -> Result<Self, CursorError> {
-        let (height, index) = text.split_once('-').ok_or(CursorError)?;
-        let height = height.parse().map_err(|_| CursorError)?;
-        Ok(Self { height, index: index.parse().map_err(|_| CursorError)? })
-    }
-}
-
-impl From<Cursor> for String {
-    fn from(cursor: Cursor) -> Self {
-        cursor.to_string()
-    }
-}
-
-impl TryFrom<String> for Cursor {
-    type Error = CursorError;
-
-    fn try_from(text: String) -> Result<Self, CursorError> {
-        text.parse()
-    }
 }

@@ -7,6 +7,7 @@
 mod bodies;
 pub mod build;
 mod csv_output;
+mod cursor;
 mod health;
 mod history;
 pub mod paths;
@@ -19,6 +20,7 @@ mod status;
 
 pub use bodies::*;
 pub use csv_output::*;
+pub use cursor::*;
 pub use health::*;
 pub use history::*;
 pub use payments::*;

@@ -4,6 +4,8 @@ use serde::{Deserialize, Serialize};
 use silverbrook_types::Height;
 use utoipa::ToSchema;
 
+use crate::PageCursor;
+
 pub const PROBLEM_CONTENT_TYPE: &str = "application/problem+json";
 
 /// An error response. It is one validator's claim: a request that it refuses may still execute.
@@ -24,6 +26,10 @@ pub struct Problem {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<u64>)]
     pub first_height: Option<Height>,
+    /// Present if a restart has discarded a cursor's heights: the start of the first height that changed.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>)]
+    pub resume_cursor: Option<Box<PageCursor>>,
 }
 
 /// Stable across releases. A later release may add codes.
@@ -55,6 +61,8 @@ pub enum ErrorCode {
     StaleCheckedHeight,
     /// The answer depends on history that this validator does not store.
     HistoryPruned,
+    /// A restart of the ledger has discarded heights that precede the cursor.
+    HistoryDiscarded,
     /// The answer depends on history that this validator is still fetching or indexing.
     HistoryIncomplete,
     /// The requested time is in the future, so the answer may still change.
@@ -97,7 +105,10 @@ impl ErrorCode {
             }
             Self::MethodNotAllowed => 405,
             Self::BodyTimeout => 408,
-            Self::RequestConflict | Self::KeyConflict | Self::StaleCheckedHeight => 409,
+            Self::RequestConflict
+            | Self::KeyConflict
+            | Self::StaleCheckedHeight
+            | Self::HistoryDiscarded => 409,
             Self::HistoryPruned => 410,
             Self::BodyTooLarge => 413,
             Self::InvalidRequest
@@ -127,6 +138,7 @@ impl Problem {
             retry_after_ms: None,
             min_since_ms: None,
             first_height: None,
+            resume_cursor: None,
         }
     }
 

@@ -119,7 +119,8 @@ async fn count_statement(endpoint: &Endpoint, account: AccountId, height: Height
 }
 
 async fn count_feed(endpoint: &Endpoint, member: MemberIndex, height: Height) -> Result<usize> {
-    let (mut cursor, mut entry_count) = (Cursor { height, index: 0 }, 0);
+    let (mut cursor, mut entry_count) =
+        (Cursor { height, index: 0 }.on_timeline(Default::default()), 0);
     loop {
         let path = format!("{}?limit=1000&cursor={cursor}", paths::format_feed(member));
         let page: FeedPage = endpoint.get_json(&path).await?;

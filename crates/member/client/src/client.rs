@@ -173,7 +173,9 @@ impl Client {
     /// The height for the function of [`Self::set_state_store`]. Unlike the verified height, it omits
     /// one that was only passed to [`Self::raise_verified_height`], which a restart may have discarded.
     pub fn get_persistent_height(&self) -> Option<HeightRecord> {
-        let certified = self.get_highest_header().as_ref().map(HeightRecord::from_header);
+        let certified = self
+            .get_highest_header()
+            .map(|header| HeightRecord::from_header(self.epochs(), &header));
         let restored = *self.shared.restored_height.lock();
         restored.into_iter().chain(certified).max_by_key(|record| record.height)
     }

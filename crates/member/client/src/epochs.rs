@@ -18,7 +18,6 @@ use tokio::sync::Mutex;
 use tokio::time::{Instant, timeout};
 
 use crate::confirmation::{AddressKind, CONFIRMATION_LIFETIME};
-use crate::restart::find_restart_height;
 use crate::{CallError, Client, ClientError, Endpoint, ProofError};
 
 /// The validators that one refresh asks.
@@ -236,10 +235,10 @@ impl Client {
         validator: ValidatorIndex,
         endpoint: &Endpoint,
     ) -> Result<(), CallError> {
-        let known_epoch = self.epochs().get_latest().epoch();
+        let known_timeline = self.epochs().get_timeline();
         let kind = self.get_endpoint(validator).classify_url(&endpoint.url());
         let records = endpoint.fetch_epochs(self.epochs()).await?;
-        if find_restart_height(self.epochs(), known_epoch).is_some() {
+        if self.epochs().get_timeline() != known_timeline {
             // The store may hold a height that the restart has discarded.
             self.store_verified_state();
         }

@@ -1,82 +1,164 @@
 //! Ties local data to the present history. The restart of a halted ledger may discard finalized
 //! heights, and then finalize other contents at the same heights.
 
+use std::io;
+
 use borsh::{BorshDeserialize, BorshSerialize};
-use silverbrook_types::{Digest, Epoch, EpochHistory, FinalityHeader, Height};
+use silverbrook_types::{
+    CommonHeight, Digest, Epoch, EpochHistory, FinalityHeader, Height, Timeline,
+};
+
+use crate::{Client, ClientError};
+
+/// Takes the place of the epoch number of format version 4, where a timeline follows.
+const TIMELINE_MARKER: Epoch = Epoch(u32::MAX);
 
 /// Two histories may have epochs of one number, but not of one id. Store the id of a header's epoch
 /// with everything that is derived from the heights through that header.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct EpochId {
     pub number: Epoch,
-    /// Of the last header before the epoch, which commits to all earlier ones, and of the changes that
-    /// began the epoch. No header covers those of a restart.
-    start_digest: Digest,
+    origin: Origin,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Origin {
+    Timeline(Timeline),
+    /// Format version 4 stored only [`compute_start_digest`].
+    StartDigest(Digest),
 }
 
 /// A verified height, with the data that shows whether a later restart keeps it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct HeightRecord {
     pub height: Height,
-    /// Only a restart that ends this epoch or a later one can discard `height`.
-    pub epoch: Epoch,
+    pub timeline: Timeline,
     pub header_digest: Option<Digest>,
 }
 
 impl HeightRecord {
-    pub fn from_header(header: &FinalityHeader) -> Self {
-        Self {
-            height: header.height,
-            epoch: header.epoch,
-            header_digest: Some(header.compute_digest()),
-        }
+    pub fn from_header(epochs: &EpochHistory, header: &FinalityHeader) -> Self {
+        let (timeline, digest) = (epochs.get_timeline_at(header.epoch), header.compute_digest());
+        Self { height: header.height, timeline, header_digest: Some(digest) }
     }
 
-    /// If a restart in `epochs` may have discarded this height, the last height that it left unchanged.
+    /// If a restart in `epochs` may have discarded this height, the last height that is unchanged.
     pub fn find_discarding_restart(&self, epochs: &EpochHistory) -> Option<Height> {
-        let seals = epochs.list_seals(self.epoch, Epoch(u32::MAX));
-        let mut changes = seals.iter().flat_map(|link| &link.seal.changes);
-        let restart = changes
-            .find(|change| !change.proposal.keeps_header(self.height, self.header_digest))?;
-        restart.proposal.find_unchanged_height()
+        let certifying_epoch = self.header_digest.and_then(|it| find_certifying_epoch(epochs, it));
+        let timeline =
+            certifying_epoch.map_or(self.timeline, |epoch| epochs.get_timeline_at(epoch));
+        match timeline.find_common_height(&epochs.get_timeline()) {
+            CommonHeight::Through(height) => Some(height).filter(|&height| height < self.height),
+            CommonHeight::All | CommonHeight::UnknownRestart => None,
+        }
     }
 }
 
 impl EpochId {
     /// `None` if `epochs` has not reached `number`.
     pub fn find(epochs: &EpochHistory, number: Epoch) -> Option<Self> {
-        let state = epochs.get_epoch(number).ok()?;
-        let changes = state.previous_seal.iter().flat_map(|link| &link.seal.changes);
-        let proposals: Vec<_> = changes.map(|change| &change.proposal).collect();
-        let start = (state.committee.start_header().compute_digest(), proposals);
-        Some(Self { number, start_digest: Digest::compute("epoch id", &start) })
+        Some(Self { number, origin: Origin::Timeline(epochs.get_epoch(number).ok()?.timeline) })
     }
 
     /// That of the epoch of `header`, or of the epoch after the restart that has certified it.
     pub fn from_header(epochs: &EpochHistory, header: &FinalityHeader) -> Option<Self> {
-        let restart = epochs.list_seals(header.epoch, Epoch(u32::MAX)).into_iter().find(|link| {
-            (link.seal.find_binding_restart()).is_some_and(|restart| {
-                restart.list_certified_headers().contains(&header.compute_digest())
-            })
-        });
-        Self::find(epochs, restart.map_or(header.epoch, |link| link.seal.epoch.next()))
+        let certifying_epoch = find_certifying_epoch(epochs, header.compute_digest());
+        Self::find(epochs, certifying_epoch.unwrap_or(header.epoch))
+    }
+
+    pub fn is_in(&self, epochs: &EpochHistory) -> bool {
+        epochs
+            .get_epoch(self.number)
+            .is_ok_and(|state| Some(state.timeline) == self.find_timeline(epochs))
+    }
+
+    /// `None` for an id of format version 4 that is not in `epochs`.
+    pub fn find_timeline(&self, epochs: &EpochHistory) -> Option<Timeline> {
+        match self.origin {
+            Origin::Timeline(timeline) => Some(timeline),
+            Origin::StartDigest(digest) => (compute_start_digest(epochs, self.number)? == digest)
+                .then(|| epochs.get_timeline_at(self.number)),
+        }
+    }
+}
+
+impl BorshSerialize for EpochId {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        match self.origin {
+            Origin::Timeline(timeline) => {
+                (TIMELINE_MARKER, self.number, timeline).serialize(writer)
+            }
+            Origin::StartDigest(digest) => (self.number, digest).serialize(writer),
+        }
+    }
+}
+
+impl BorshDeserialize for EpochId {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        Ok(match Epoch::deserialize_reader(reader)? {
+            TIMELINE_MARKER => Self {
+                number: Epoch::deserialize_reader(reader)?,
+                origin: Origin::Timeline(Timeline::deserialize_reader(reader)?),
+            },
+            number => {
+                Self { number, origin: Origin::StartDigest(Digest::deserialize_reader(reader)?) }
+            }
+        })
     }
 }
 
 /// The height above which data that was read through the epoch `stored` may not be on the history of
 /// `epochs`. Data without an id counts as read in epoch 0.
 ///
-/// Also `None` if `epochs` has not reached `stored`. If a quorum confirms that, no height is known to be kept.
+/// Also `None` if `epochs` may only be behind. [`Client::confirm_fork_height`] decides that.
 pub fn find_fork_height(epochs: &EpochHistory, stored: Option<EpochId>) -> Option<Height> {
-    let number = stored.map_or(Epoch(0), |stored| stored.number);
-    match stored.zip(EpochId::find(epochs, number)) {
-        Some((stored, present)) if stored != present => Some(Height(0)),
-        _ => find_restart_height(epochs, number),
+    let timeline = stored.map_or(Some(Timeline::default()), |stored| stored.find_timeline(epochs));
+    match timeline.map(|timeline| timeline.find_common_height(&epochs.get_timeline())) {
+        Some(CommonHeight::Through(height)) => Some(height),
+        Some(CommonHeight::All | CommonHeight::UnknownRestart) => None,
+        None => epochs.get_epoch(stored?.number).ok().map(|_| Height(0)),
     }
 }
 
-/// The last height that is sure to be unchanged by the first restart that ends `epoch` or a later one.
-pub fn find_restart_height(epochs: &EpochHistory, epoch: Epoch) -> Option<Height> {
-    let seals = epochs.list_seals(epoch, Epoch(u32::MAX));
-    seals.iter().find_map(|link| link.seal.find_unchanged_height())
+impl Client {
+    /// Like [`find_fork_height`], after asking a quorum if `stored` is ahead of the known epochs. Without
+    /// a verified restart, a missing epoch is an error, because validators without their data lack it too.
+    pub async fn confirm_fork_height(
+        &self,
+        stored: Option<EpochId>,
+    ) -> Result<Option<Height>, ClientError> {
+        let epochs = self.epochs();
+        let Some(id) = stored else { return Ok(find_fork_height(epochs, None)) };
+        if !id.is_in(epochs) && find_fork_height(epochs, stored).is_none() {
+            self.confirm_latest_epoch().await?;
+        }
+        let has_restarted = epochs.get_timeline() != Timeline::default();
+        match find_fork_height(epochs, stored) {
+            None if id.is_in(epochs) => Ok(None),
+            None if has_restarted && id.find_timeline(epochs).is_none() => Ok(Some(Height(0))),
+            None => Err(ClientError::MissingEpoch {
+                stored: id.number,
+                latest: epochs.get_latest().epoch(),
+            }),
+            fork_height => Ok(fork_height),
+        }
+    }
+}
+
+/// The epoch after the last restart whose approvals certify the header `header_digest`.
+fn find_certifying_epoch(epochs: &EpochHistory, header_digest: Digest) -> Option<Epoch> {
+    let link = epochs.list_restarts().into_iter().rfind(|link| {
+        (link.seal.find_binding_restart())
+            .is_some_and(|restart| restart.list_certified_headers().contains(&header_digest))
+    });
+    link.map(|link| link.seal.epoch.next())
+}
+
+/// Of the last header before the epoch `number`, and of the changes that began it.
+fn compute_start_digest(epochs: &EpochHistory, number: Epoch) -> Option<Digest> {
+    let state = epochs.get_epoch(number).ok()?;
+    let changes = state.previous_seal.iter().flat_map(|link| &link.seal.changes);
+    let proposals: Vec<_> = changes.map(|change| &change.proposal).collect();
+    let start = (state.committee.start_header().compute_digest(), proposals);
+    Some(Digest::compute("epoch id", &start))
 }

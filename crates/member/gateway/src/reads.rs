@@ -10,7 +10,7 @@ use jiff::tz::TimeZone;
 use serde::{Deserialize, Serialize};
 use silverbrook_api::server::{Path, ProblemResponse, Query, respond_with_statement};
 use silverbrook_api::{
-    AccountRecord, Cursor, DEFAULT_PAGE_ENTRIES, Delimiter, ErrorCode, FeedPage, FeedQuery,
+    AccountRecord, DEFAULT_PAGE_ENTRIES, Delimiter, ErrorCode, FeedPage, FeedQuery, PageCursor,
     Problem, StatementFormat, StatementPage, StatementQuery, convert_wait, paths,
 };
 use silverbrook_client::{ClientError, Day, LedgerPoint, Period, Rfc3339Time, Zone};
@@ -106,7 +106,7 @@ pub struct PeriodQuery {
     time_zone: Option<Zone>,
     /// The `next_cursor` of the previous page.
     #[param(value_type = Option<String>)]
-    cursor: Option<Cursor>,
+    cursor: Option<PageCursor>,
     /// Entries in the page, at most 1,000. Default: 100 in JSON, and the whole statement in CSV.
     limit: Option<usize>,
     /// In CSV, the other fields of the page are in the headers `to-height`, `opening-balance`,

@@ -6,15 +6,19 @@ use serde_json::json;
 use silverbrook_api::server::respond_with_statement;
 use silverbrook_api::{StatementFormat, StatementQuery};
 use silverbrook_mock_ledger::{Behaviour, start_ledger};
+use silverbrook_types::{Digest, Height, Timeline};
 
-/// Whether a download of two pages completes, if the first has the opening and closing balances 9 and 5.
-async fn is_download_complete(later_balances: [&'static str; 2], limit: Option<usize>) -> bool {
+/// Whether a download of two pages through height 8 completes, if the ledger is restarted after
+/// `restart_height` between them. Both histories have equal balances.
+async fn is_download_complete(restart_height: u64, limit: Option<usize>) -> bool {
     let (_ledger, client, _) = start_ledger([Behaviour::Honest; 4]).await;
     let read_page = move |query: StatementQuery| async move {
-        let [opening, closing] = query.cursor.map_or(["9", "5"], |_| later_balances);
+        let timeline =
+            Timeline::default().append_restart(Digest::default(), Height(restart_height));
+        query.cursor.map_or(Ok(()), |cursor| cursor.check_timeline(timeline, query.to_height))?;
         let page = json!({
             "account": 0, "owner": 0, "from_height": 1, "to_height": 8, "entries": [],
-            "opening_balance": opening, "closing_balance": closing,
+            "opening_balance": "9", "closing_balance": "5",
             "next_cursor": query.cursor.is_none().then_some("4-0"),
         });
         Ok(serde_json::from_value(page).unwrap())
@@ -28,10 +32,14 @@ async fn is_download_complete(later_balances: [&'static str; 2], limit: Option<u
 }
 
 #[tokio::test]
-async fn csv_statement_fails_if_a_later_page_has_other_balances() {
+async fn csv_statement_fails_if_a_later_page_is_of_another_timeline() {
     for limit in [None, Some(10)] {
-        for (balances, expected) in [(["9", "5"], true), (["9", "7"], false), (["8", "5"], false)] {
-            assert_eq!(is_download_complete(balances, limit).await, expected, "{balances:?}");
+        for (restart_height, expected) in [(8, true), (7, false), (2, false)] {
+            assert_eq!(
+                is_download_complete(restart_height, limit).await,
+                expected,
+                "{restart_height}"
+            );
         }
     }
 }

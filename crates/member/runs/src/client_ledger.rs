@@ -6,7 +6,6 @@ use futures_util::future::try_join_all;
 use silverbrook_api::{Cursor, FeedQuery, Problem, TransferFields, TransferRecord};
 use silverbrook_client::{
     Client, ClientError, EpochId, HistoryReader, LaneReader, RequestSigner, VerifiedPage,
-    find_fork_height,
 };
 use silverbrook_types::limits::MAX_PAGE_ENTRIES;
 use silverbrook_types::{
@@ -57,8 +56,8 @@ impl ClientLedger {
         let mut pruned_height = None;
         while cursor.height <= end {
             let (to_height, limit) = (Some(end), Some(MAX_PAGE_ENTRIES));
-            let query =
-                FeedQuery { cursor: Some(cursor), to_height, limit, ..FeedQuery::default() };
+            let start = cursor.on_timeline(self.client.epochs().get_timeline());
+            let query = FeedQuery { cursor: Some(start), to_height, limit, ..FeedQuery::default() };
             match self.history.read_feed(self.member(), &query).await {
                 Err(ClientError::Pruned(Problem { first_height: Some(height), .. }))
                     if height > cursor.height =>
@@ -72,7 +71,8 @@ impl ClientLedger {
                         page.entries.into_iter().filter_map(|entry| convert_record(entry.record)),
                     );
                     // Further reads only complete the height in which this one ended.
-                    (cursor, end) = (page.next_cursor, end.min(page.next_cursor.height));
+                    (cursor, end) =
+                        (page.next_cursor.position, end.min(page.next_cursor.position.height));
                 }
             }
         }
@@ -102,12 +102,7 @@ impl Ledger for ClientLedger {
         &self,
         stored: Option<EpochId>,
     ) -> Result<Option<Height>, ClientError> {
-        if let Some(stored) = stored
-            && !self.client.confirm_stored_epoch(stored).await?
-        {
-            return Ok(Some(Height(0)));
-        }
-        Ok(find_fork_height(self.client.epochs(), stored))
+        self.client.confirm_fork_height(stored).await
     }
 
     async fn read_lane(

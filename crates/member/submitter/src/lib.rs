@@ -176,8 +176,6 @@ struct State {
     persisted_height: AtomicU64,
     /// The verified height at the start. Any record above it has a certificate in this process.
     start_height: Height,
-    /// The latest epoch that the client or the cache knew at the start.
-    start_epoch: Epoch,
     window: SendWindow,
     checkpoints: Checkpoints,
     /// Why the last read of the lane failed.
@@ -478,17 +476,13 @@ impl State {
         client.raise_verified_height(cached_height);
         let epoch = client.epochs().get_latest().epoch().max(cursor.get_epoch_number());
         let height = client.get_verified_height();
-        // A restart may have discarded an epoch that the client does not know.
-        if client.epochs().get_epoch(epoch).is_ok() {
-            client.raise_persistent_height(cursor.create_height_record(cached_height, epoch));
-        }
+        client.raise_persistent_height(cursor.create_height_record(cached_height, client.epochs()));
         let record = client.get_persistent_height().filter(|record| record.height == height);
         let digest = cursor.find_header_digest(height).or(record.and_then(|it| it.header_digest));
         Ok(Self {
             window: SendWindow::new(&client),
             persisted_height: AtomicU64::new(0),
             start_height: height,
-            start_epoch: epoch,
             checked_history: Mutex::new((epoch, height, digest)),
             checked_at_ms: silverbrook_client::get_unix_time_ms().into(),
             client,

@@ -215,7 +215,7 @@ impl KeylessIndexer {
                         let operation = self.convert_keyless_transfer(&entry.record).await?;
                         uses.extend(operation.map(|found| (found, entry.record.timestamp_ms)));
                     }
-                    page.next_cursor
+                    page.next_cursor.position
                 }
                 Err(ClientError::Pruned(Problem { first_height, .. })) => {
                     let kept_height = first_height.filter(|&height| height > position.height);
@@ -308,7 +308,7 @@ impl KeylessIndexer {
         last_height: Height,
     ) -> std::result::Result<FeedPage, ClientError> {
         let query = FeedQuery {
-            cursor: Some(start),
+            cursor: Some(start.on_timeline(self.state.client.epochs().get_timeline())),
             to_height: Some(last_height),
             limit: Some(MAX_PAGE_ENTRIES),
             ..FeedQuery::default()

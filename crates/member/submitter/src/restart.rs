@@ -29,8 +29,14 @@ impl LaneCursor {
         self.last_header.filter(|last| last.0 == height).map(|last| last.1)
     }
 
-    pub(crate) fn create_height_record(&self, height: Height, epoch: Epoch) -> HeightRecord {
-        HeightRecord { height, epoch, header_digest: self.find_header_digest(height) }
+    pub(crate) fn create_height_record(
+        &self,
+        height: Height,
+        epochs: &EpochHistory,
+    ) -> HeightRecord {
+        let stored = self.epoch.and_then(|epoch| epoch.find_timeline(epochs));
+        let timeline = stored.unwrap_or_else(|| epochs.get_timeline());
+        HeightRecord { height, timeline, header_digest: self.find_header_digest(height) }
     }
 }
 
@@ -53,15 +59,15 @@ pub(crate) fn recover_cache(
 }
 
 impl KeyCache {
-    /// Empties the cache if a restart has discarded its epoch and the ledger has none of that number.
+    /// Deletes the heights that a restart has discarded, also if the client did not know that restart yet.
     /// A submitter that finds this out itself fails, since it has adopted the cache's height.
     pub async fn clear_if_discarded(&self, client: &Client) -> Result<()> {
         let mut cursor = self.recover_cursor()?;
         // The submitter repeats a confirmation that fails, and reports its error.
-        if let Some(stored) = cursor.epoch
-            && matches!(client.confirm_stored_epoch(stored).await, Ok(false))
+        if cursor.epoch.is_some()
+            && let Ok(Some(height)) = client.confirm_fork_height(cursor.epoch).await
         {
-            truncate_cache(self, &mut cursor, Height(0), client.epochs())?;
+            truncate_cache(self, &mut cursor, height, client.epochs())?;
         }
         Ok(())
     }
@@ -130,23 +136,25 @@ impl State {
     /// Fails the submitter unless `cursor` is on the history that the client knows.
     pub(crate) fn check_cursor(&self, cursor: &LaneCursor) -> Result<()> {
         self.check_history()?;
-        let (epochs, epoch, height) =
-            (self.client.epochs(), cursor.get_epoch_number(), cursor.height);
-        let is_kept = find_fork_height(epochs, cursor.epoch)
-            .is_none_or(|fork_height| height <= fork_height)
-            || cursor.epoch == EpochId::find(epochs, epoch)
-                && is_header_kept(epochs, epoch, height, cursor.find_header_digest(height));
+        let (epochs, height) = (self.client.epochs(), cursor.height);
+        let is_kept = find_fork_height(epochs, cursor.epoch).is_none_or(|fork| height <= fork)
+            || cursor.epoch.is_some_and(|epoch| epoch.find_timeline(epochs).is_some())
+                && cursor
+                    .create_height_record(height, epochs)
+                    .find_discarding_restart(epochs)
+                    .is_none();
         if is_kept { Ok(()) } else { Err(self.report_discarded_height(height)) }
     }
 
-    /// Empties the cache, and fails the submitter, if a restart has discarded the epoch of `cursor`.
+    /// Truncates the cache, and fails the submitter, if a restart has discarded the epoch of `cursor`.
     pub(crate) async fn confirm_epoch(self: &Arc<Self>, mut cursor: LaneCursor) -> Result<()> {
-        let Some(stored) = cursor.epoch else { return self.check_cursor(&cursor) };
-        if self.client.confirm_stored_epoch(stored).await? {
+        let fork_height = self.client.confirm_fork_height(cursor.epoch).await?;
+        let is_discarded = cursor.epoch.is_some_and(|epoch| !epoch.is_in(self.client.epochs()));
+        let Some(height) = fork_height.filter(|_| is_discarded) else {
             return self.check_cursor(&cursor);
-        }
+        };
         let truncation = self.run_blocking(move |state| {
-            truncate_cache(&state.cache, &mut cursor, Height(0), state.client.epochs())
+            truncate_cache(&state.cache, &mut cursor, height, state.client.epochs())
         });
         truncation.await.and(Err(SubmitterError::DiscardedHeight(cursor.height)))
     }
@@ -154,7 +162,8 @@ impl State {
     /// Passes the `height` of a cached result to the client's state store, before it is returned.
     pub(crate) async fn persist_cached_height(self: &Arc<Self>, height: Height) {
         if height <= self.start_height && height.0 > self.persisted_height.load(Ordering::Acquire) {
-            let record = self.view.borrow().cursor.create_height_record(height, self.start_epoch);
+            let record =
+                self.view.borrow().cursor.create_height_record(height, self.client.epochs());
             self.client.raise_persistent_height(record);
             self.run_blocking(|state| state.client.store_verified_state()).await;
             self.persisted_height.fetch_max(height.0, Ordering::Release);
@@ -175,7 +184,9 @@ fn is_header_kept(
     height: Height,
     digest: Option<Digest>,
 ) -> bool {
-    HeightRecord { height, epoch, header_digest: digest }.find_discarding_restart(epochs).is_none()
+    HeightRecord { height, timeline: epochs.get_timeline_at(epoch), header_digest: digest }
+        .find_discarding_restart(epochs)
+        .is_none()
 }
 
 /// A restart ends an epoch without a batch, so on an idle ledger only a status shows it.

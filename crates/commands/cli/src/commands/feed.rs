@@ -4,10 +4,10 @@ use std::io::Write;
 use std::path::Path;
 
 use serde::Serialize;
-use silverbrook_api::{Cursor, FeedEntry, FeedQuery};
+use silverbrook_api::{Cursor, FeedEntry, FeedQuery, PageCursor};
 use silverbrook_client::{HistoryReader, LedgerPoint};
 use silverbrook_types::limits::MAX_PAGE_ENTRIES;
-use silverbrook_types::{FinalityHeader, Height, MemberIndex, Reference};
+use silverbrook_types::{FinalityHeader, Height, MemberIndex, Reference, Timeline};
 
 use crate::archive_replay::ArchiveReplay;
 use crate::arguments::ArchiveArguments;
@@ -28,8 +28,8 @@ pub struct Arguments {
     #[arg(long, value_name = "INDEX")]
     member: Option<MemberIndex>,
     /// Resume from the `next_cursor` of the last line that you processed [default: the first height that is kept]
-    #[arg(long, value_name = "HEIGHT-INDEX")]
-    cursor: Option<Cursor>,
+    #[arg(long, value_name = "CURSOR")]
+    cursor: Option<PageCursor>,
     /// List only the transfers with exactly this reference
     #[arg(long, value_name = "TEXT")]
     reference: Option<Reference>,
@@ -42,12 +42,12 @@ pub struct Arguments {
 struct Line {
     #[serde(flatten)]
     entry: FeedEntry,
-    next_cursor: Cursor,
+    next_cursor: PageCursor,
 }
 
 #[derive(Serialize)]
 struct Summary {
-    next_cursor: Cursor,
+    next_cursor: PageCursor,
     #[serde(skip_serializing_if = "Option::is_none")]
     pruned_height: Option<Height>,
 }
@@ -75,19 +75,27 @@ impl Arguments {
             limit: Some(MAX_PAGE_ENTRIES),
             wait_ms: Some(FOLLOW_WAIT_MS),
         };
-        let mut pruned_height = None;
+        let (mut pruned_height, mut is_first_page) = (None, true);
         // Only a search needs no certificate of the verified height, and so can outlast its loss.
         let to_height = query.to_height.filter(|_| query.reference.is_some());
         let mut pages = PageReader::new(&session.client, to_height);
         loop {
-            let page = pages.read_next_page(|| reader.read_feed(member, &query)).await?;
+            let read_page = async || {
+                let mut query = query.clone();
+                // `pages` knows the digest of the last header, and so also passes a restart that certifies it.
+                if let Some(cursor) = query.cursor.as_mut().filter(|_| !is_first_page) {
+                    cursor.timeline = session.client.epochs().get_timeline();
+                }
+                reader.read_feed(member, &query).await
+            };
+            let page = pages.read_next_page(read_page).await?;
             warn_if_pruned(page.pruned_height);
             pruned_height = pruned_height.or(page.pruned_height);
-            print_entries(page.entries)?;
+            print_entries(page.entries, page.next_cursor.timeline)?;
             if page.is_caught_up && !self.follow {
                 return Ok(Summary { next_cursor: page.next_cursor, pruned_height });
             }
-            query.cursor = Some(page.next_cursor);
+            (query.cursor, is_first_page) = (Some(page.next_cursor), false);
         }
     }
 
@@ -95,12 +103,14 @@ impl Arguments {
         let replay = ArchiveReplay::open(session, path, self.history.timeout).await?;
         // The seals in the archives may name the member or its key.
         let member = session.resolve_member(self.member)?;
+        let timeline = session.client.epochs().get_timeline();
         if let Some(cursor) = self.cursor {
-            replay.check_start(LedgerPoint::Height(cursor.height.previous()))?;
+            cursor.check_timeline(timeline, None)?;
+            replay.check_start(LedgerPoint::Height(cursor.position.height.previous()))?;
         }
         let pruned_height = replay.get_omitted_height().filter(|_| self.cursor.is_none());
         warn_if_pruned(pruned_height);
-        let (cursor, mut has_match) = (self.cursor.unwrap_or_default(), false);
+        let (cursor, mut has_match) = (self.cursor.unwrap_or_default().position, false);
         let (_, header) = replay.apply_batches(LedgerPoint::Latest, |finalized, _, owners| {
             let FinalityHeader { height, timestamp_ms, .. } = *finalized.header();
             let mut transfers = finalized.collect_feed(member, owners)?;
@@ -114,6 +124,7 @@ impl Arguments {
                 transfers
                     .iter()
                     .map(|transfer| FeedEntry::new(member, height, timestamp_ms, transfer)),
+                timeline,
             )
         })?;
         // As with pruned validators, the caller would conclude that the transfer was never made.
@@ -121,19 +132,23 @@ impl Arguments {
             let first_height = height.next();
             anyhow::bail!(
                 "no transfer from height {first_height} on has this reference, and --archive lacks \
-                 the earlier heights; add their archives, or accept that with --cursor {first_height}-0"
+                 the earlier heights; add their archives, or accept that with --cursor {first_height}-0{timeline}"
             );
         }
-        let next_cursor = cursor.max(Cursor { height: header.height.next(), index: 0 });
+        let next_cursor =
+            cursor.max(Cursor { height: header.height.next(), index: 0 }).on_timeline(timeline);
         Ok(Summary { next_cursor, pruned_height })
     }
 }
 
-fn print_entries(entries: impl IntoIterator<Item = FeedEntry>) -> anyhow::Result<()> {
+fn print_entries(
+    entries: impl IntoIterator<Item = FeedEntry>,
+    timeline: Timeline,
+) -> anyhow::Result<()> {
     let mut lines = Vec::new();
     for entry in entries {
         let index = entry.record.index.saturating_add(1);
-        let next_cursor = Cursor { height: entry.record.height, index };
+        let next_cursor = Cursor { height: entry.record.height, index }.on_timeline(timeline);
         serde_json::to_writer(&mut lines, &Line { entry, next_cursor })?;
         lines.push(b'\n');
     }

@@ -66,7 +66,7 @@ impl Arguments {
         disable_huge_pages();
         crate::process::log_hangups()?;
         self.call_log.as_deref().map(check_call_log).transpose()?;
-        let session = self.ledger.open_session()?;
+        let session = self.ledger.open_server_session()?;
         let load_signer = || match session.load_signer(self.member) {
             Err(error)
                 if matches!(error.downcast_ref(), Some(ClientError::UnconfirmedEpoch { .. })) =>

@@ -4,10 +4,10 @@ use axum::Json;
 use axum::body::{Body, to_bytes};
 use axum::http::{Version, header};
 use axum::response::{IntoResponse, Response};
-use futures_util::{FutureExt, StreamExt, stream};
+use futures_util::{StreamExt, stream};
 use jiff::tz::TimeZone;
+use silverbrook_types::EpochHistory;
 use silverbrook_types::limits::MAX_PAGE_ENTRIES;
-use silverbrook_types::{Amount, EpochHistory};
 
 use crate::{ErrorCode, Problem, StatementCsv, StatementFormat, StatementPage, StatementQuery};
 
@@ -41,10 +41,6 @@ where
         return Err(Problem::new(ErrorCode::PeriodNotEnded, detail));
     }
     query.to_height = Some(page.to_height);
-    let balances = [page.opening_balance, page.closing_balance];
-    let read_page = move |query| {
-        read_page(query).map(move |next| next.and_then(|next| check_balances(next, balances)))
-    };
     while page.next_cursor.is_some() && Some(page.entries.len()) < page_limit {
         let limit = page_limit.map(|limit| limit - page.entries.len());
         let next = read_page(StatementQuery { cursor: page.next_cursor, limit, ..query });
@@ -93,13 +89,4 @@ where
         Problem::new(ErrorCode::NotReady, detail)
     })?;
     Ok((headers, bytes).into_response())
-}
-
-/// Every page has the `expected` opening and closing balances, unless a restart has replaced its heights.
-fn check_balances(page: StatementPage, expected: [Amount; 2]) -> Result<StatementPage, Problem> {
-    if [page.opening_balance, page.closing_balance] != expected {
-        let detail = "the statement's balances changed between two of its pages; read it again";
-        return Err(Problem::new(ErrorCode::NotReady, detail));
-    }
-    Ok(page)
 }

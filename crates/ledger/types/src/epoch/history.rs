@@ -10,7 +10,7 @@ use crate::limits::MAX_SEAL_PAGE_BYTES;
 use crate::{
     CertifiedSeal, Committee, Digest, Epoch, EpochDescriptor, FinalityCertificate, FinalityHeader,
     GenesisDescriptor, GenesisError, GenesisRoot, Height, LedgerClock, LedgerId, MemberRegistry,
-    RequestError, SealChain, SealError, SignedRequest, VerificationError, Verified,
+    RequestError, SealChain, SealError, SignedRequest, Timeline, VerificationError, Verified,
 };
 
 const SEALS_PER_CHUNK: usize = 64;
@@ -33,6 +33,8 @@ pub struct EpochState {
     pub members: MemberRegistry,
     /// The seal of the previous epoch. `None` in epoch 0.
     pub previous_seal: Option<CertifiedSeal>,
+    /// The restarts before this epoch.
+    pub timeline: Timeline,
     pub(super) keys: Arc<EpochKeys>,
 }
 
@@ -254,6 +256,7 @@ impl EpochState {
             committee: Committee::with_scheme(ledger, member_count as u16, keys.clone()),
             members: MemberRegistry::with_scheme(ledger, member_count, keys.clone()),
             previous_seal: None,
+            timeline: Timeline::default(),
             descriptor,
             keys,
         })
@@ -297,7 +300,21 @@ impl EpochState {
         let mut members =
             self.members.create_successor(link.header(), descriptor.members.len(), keys.clone());
         members.rules_version = descriptor.rules_version;
-        Ok(Self { descriptor, committee, members, previous_seal: Some(link.clone()), keys })
+        let timeline = link.seal.find_unchanged_height().map_or(self.timeline, |height| {
+            let proposals = Vec::from_iter(link.seal.changes.iter().map(|change| &change.proposal));
+            self.timeline.append_restart(
+                Digest::compute("timeline restart", &(self.epoch(), proposals)),
+                height,
+            )
+        });
+        Ok(Self {
+            descriptor,
+            committee,
+            members,
+            previous_seal: Some(link.clone()),
+            timeline,
+            keys,
+        })
     }
 
     /// Because this checks the approvals too, retired voting keys alone cannot invent a committee.

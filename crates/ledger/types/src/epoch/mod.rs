@@ -14,6 +14,7 @@ mod history;
 mod key_history;
 mod membership;
 mod seal;
+mod timeline;
 mod unfinalized;
 
 pub use addresses::*;
@@ -25,4 +26,5 @@ pub use history::*;
 pub(crate) use key_history::KeyHistory;
 pub use membership::*;
 pub use seal::*;
+pub use timeline::*;
 pub use unfinalized::*;

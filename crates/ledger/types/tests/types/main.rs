@@ -2,4 +2,5 @@
 
 mod epochs;
 mod lanes;
+mod timelines;
 mod verification;

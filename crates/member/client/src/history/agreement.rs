@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures_util::{StreamExt, stream};
 use serde::de::DeserializeOwned;
-use silverbrook_api::{Cursor, ErrorCode, FeedPage, FeedQuery, Problem, paths};
+use silverbrook_api::{ErrorCode, FeedPage, FeedQuery, PageCursor, Problem, paths};
 use silverbrook_types::{Height, MemberIndex, ValidatorIndex};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
@@ -87,7 +87,10 @@ impl HistoryReader {
     ) -> Result<Agreement<FeedPage>, ClientError> {
         let is_first_trusted = self.trusted_validator == Some(ValidatorIndex(0));
         let member = MemberIndex(u16::from(is_first_trusted && self.client.endpoints().len() > 1));
-        let (cursor, to_height) = (Some(Cursor { height, index: 0 }), Some(height));
+        let (cursor, to_height) = (
+            Some(PageCursor::from_height(height, self.client.epochs().get_timeline())),
+            Some(height),
+        );
         let query = FeedQuery { cursor, to_height, limit: Some(1), ..FeedQuery::default() };
         self.collect_answers(&super::append_query(&paths::format_feed(member), &query), deadline)
             .await

@@ -2,10 +2,12 @@
 
 use silverbrook_api::{
     Certified, Cursor, DEFAULT_PAGE_ENTRIES, ErrorCode, FeedEntry, FeedPage, FeedQuery, LaneQuery,
-    MAX_LANE_PAGE_BYTES, paths,
+    MAX_LANE_PAGE_BYTES, PageCursor, paths,
 };
 use silverbrook_types::limits::MAX_PAGE_ENTRIES;
-use silverbrook_types::{FinalityHeader, Height, LaneStart, MemberIndex, TransferPage};
+use silverbrook_types::{
+    CommonHeight, FinalityHeader, Height, LaneStart, MemberIndex, Timeline, TransferPage,
+};
 
 use super::{HistoryReader, append_query, find_later_start};
 use crate::failover::{LastError, MIN_HEDGE_DELAY, Schedule};
@@ -18,10 +20,35 @@ impl HistoryReader {
         member: MemberIndex,
         query: &FeedQuery,
     ) -> Result<FeedPage, ClientError> {
+        let epochs = self.client.epochs();
+        let compare =
+            |cursor: PageCursor| cursor.timeline.find_common_height(&epochs.get_timeline());
+        if query.cursor.map(compare) == Some(CommonHeight::UnknownRestart) {
+            self.client.refresh_epochs().await;
+        }
+        loop {
+            let timeline = epochs.get_timeline();
+            query.check_timeline(timeline).map_err(ClientError::Refused)?;
+            let cursor = query.cursor.map(|cursor| cursor.position.on_timeline(timeline));
+            let result =
+                self.read_kept_feed(member, &FeedQuery { cursor, ..query.clone() }, timeline).await;
+            // A certificate of the page may have shown a restart.
+            if epochs.get_timeline() == timeline {
+                return result;
+            }
+        }
+    }
+
+    async fn read_kept_feed(
+        &self,
+        member: MemberIndex,
+        query: &FeedQuery,
+        timeline: Timeline,
+    ) -> Result<FeedPage, ClientError> {
         let reader = Self { reports_omission: query.cursor.is_none(), ..self.clone() };
         let (mut result, mut first_height) = (reader.read_feed_page(member, query).await, None);
         while let Some(height) = find_later_start(&result, first_height)
-            && let Some(kept) = query.skip_pruned(height)
+            && let Some(kept) = query.skip_pruned(height, timeline)
         {
             (result, first_height) = (reader.read_feed_page(member, &kept).await, Some(height));
         }
@@ -40,7 +67,7 @@ impl HistoryReader {
         query: &FeedQuery,
     ) -> Result<FeedPage, ClientError> {
         self.require_height(query.get_required_height(), query.wait_ms).await?;
-        let cursor = query.cursor.unwrap_or_default().max(Cursor { height: Height(1), index: 0 });
+        let cursor = query.get_start().max(Cursor { height: Height(1), index: 0 });
         let wait_ms = query.to_height.map_or(query.wait_ms, |_| Some(0));
         self.wait_for_height(cursor.height, wait_ms).await?;
         if query.reference.is_some() || cursor.height.previous() > self.client.get_verified_height()
@@ -79,7 +106,7 @@ impl HistoryReader {
         let next_cursor = remaining.next().map_or(end, |entry| entry.record.get_cursor());
         Ok(FeedPage {
             entries,
-            next_cursor,
+            next_cursor: next_cursor.on_timeline(self.client.epochs().get_timeline()),
             height,
             is_caught_up: next_cursor.height > height,
             pruned_height: None,
@@ -104,7 +131,7 @@ impl HistoryReader {
         };
         let page: FeedPage =
             self.read_agreed(&append_query(&paths::format_feed(member), &query)).await?;
-        Ok(FeedPage { height, is_caught_up: page.next_cursor.height > height, ..page })
+        Ok(FeedPage { height, is_caught_up: page.next_cursor.position.height > height, ..page })
     }
 
     /// Returns `None` if a validator claims to have pruned history that the proof needs.

@@ -56,6 +56,7 @@ async fn serve_feed(mock: Mock, query: HashMap<String, String>) -> Response {
     }
     let next_cursor = Cursor { height: LAST_HEIGHT.max(Height(height + 1)), index: 0 };
     let (entries, is_caught_up) = (Vec::new(), next_cursor.height > LAST_HEIGHT);
+    let next_cursor = next_cursor.on_timeline(Default::default());
     Json(FeedPage { entries, next_cursor, height: LAST_HEIGHT, is_caught_up, pruned_height: None })
         .into_response()
 }
@@ -101,6 +102,7 @@ async fn search_from(
     cursor: Option<Cursor>,
 ) -> Result<FeedPage, ClientError> {
     let (to_height, reference) = (Some(LAST_HEIGHT), Some(Reference::Number(7)));
+    let cursor = cursor.map(|cursor| cursor.on_timeline(Default::default()));
     let query = FeedQuery { cursor, to_height, reference, ..FeedQuery::default() };
     let search = reader.read_feed(MemberIndex(0), &query);
     tokio::time::timeout(Duration::from_secs(60), search).await.expect("the search still waits")

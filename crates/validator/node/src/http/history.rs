@@ -103,6 +103,12 @@ async fn read_statement_page(
     query: StatementQuery,
     pruned_end: Option<Height>,
 ) -> Result<StatementPage, ApiError> {
+    api.get_ready_height()?;
+    let timeline = api.handles.identity.epochs.get_timeline();
+    query
+        .cursor
+        .map_or(Ok(()), |it| it.check_timeline(timeline, query.to_height))
+        .map_err(ApiError)?;
     let kept = pruned_end.and_then(|end| query.skip_pruned(end));
     let from_height = kept.unwrap_or(query).from_height.unwrap_or_default();
     let min_height = query.to_height.unwrap_or(from_height.previous());
@@ -115,7 +121,8 @@ async fn read_statement_page(
     };
     let to_height = query.to_height.unwrap_or(record.height);
     let read = api.run_blocking(move |handles| {
-        let (cursor, limit) = (query.cursor, query.limit.unwrap_or(DEFAULT_PAGE_ENTRIES));
+        let cursor = query.cursor.map(|cursor| cursor.position);
+        let limit = query.limit.unwrap_or(DEFAULT_PAGE_ENTRIES);
         let range = storage::StatementQuery { account, from_height, to_height, cursor, limit };
         let anchor = BalanceAnchor { height: record.height, balance: record.balance };
         let page = handles.storage.read_statement(&range, anchor)?;
@@ -128,7 +135,7 @@ async fn read_statement_page(
             opening_balance: page.opening_balance,
             closing_balance: page.closing_balance,
             entries: page.entries.iter().map(|entry| entry.describe_entry(members)).collect(),
-            next_cursor: page.next,
+            next_cursor: page.next.map(|next| next.on_timeline(timeline)),
             pruned_height: kept.map(|_| from_height.previous()),
             is_final: None,
         })
@@ -171,9 +178,9 @@ async fn read_kept_feed(
     query: FeedQuery,
     pruned_end: Option<Height>,
 ) -> Result<Json<FeedPage>, ApiError> {
-    let Some((first_height, query)) =
-        pruned_end.and_then(|end| Some((end, query.skip_pruned(end)?)))
-    else {
+    let Some((first_height, query)) = pruned_end.and_then(|end| {
+        Some((end, query.skip_pruned(end, api.handles.identity.epochs.get_timeline())?))
+    }) else {
         return read_feed_page(api, member, query).await.map(Json);
     };
     let mut page = read_feed_page(api, member, query.clone()).await?;
@@ -188,8 +195,10 @@ async fn read_feed_page(
     member: MemberIndex,
     query: FeedQuery,
 ) -> Result<FeedPage, ApiError> {
-    let (cursor, deadline) = (query.cursor.unwrap_or_default(), compute_deadline(query.wait_ms));
+    let (cursor, deadline) = (query.get_start(), compute_deadline(query.wait_ms));
     api.get_ready_height()?;
+    let timeline = api.handles.identity.epochs.get_timeline();
+    query.check_timeline(timeline).map_err(ApiError)?;
     api.require_finalized(query.get_required_height(), deadline).await?;
     let min_height = cursor.height.max(Height(1));
     let is_cursor_reached =
@@ -199,7 +208,7 @@ async fn read_feed_page(
         let is_caught_up = cursor.height > height || height == Height(0);
         return Ok(FeedPage {
             entries: vec![],
-            next_cursor: cursor,
+            next_cursor: cursor.on_timeline(timeline),
             height,
             is_caught_up,
             pruned_height: None,
@@ -215,7 +224,8 @@ async fn read_feed_page(
         })?;
         let entries = (page.entries.iter())
             .map(|entry| FeedEntry::new(member, entry.height, entry.timestamp_ms, &entry.transfer));
-        let (next_cursor, is_caught_up) = (page.next, page.next.height > height);
+        let (next_cursor, is_caught_up) =
+            (page.next.on_timeline(timeline), page.next.height > height);
         Ok(FeedPage {
             entries: entries.collect(),
             next_cursor,

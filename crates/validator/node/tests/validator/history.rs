@@ -1,7 +1,7 @@
 //! Statements, feeds and look-ups.
 
 use serde_json::{Value, json};
-use silverbrook_api::{Cursor, ErrorCode, FeedPage, StatementPage, paths};
+use silverbrook_api::{ErrorCode, FeedPage, StatementPage, paths};
 use silverbrook_types::{AccountId, FinalityHeader, Operation};
 
 use crate::cluster::*;
@@ -40,11 +40,11 @@ fn statement_pages_stay_at_one_height_while_transfers_continue() {
 #[test]
 fn feed_resumes_on_any_validator_without_a_gap_or_repeat() {
     let cluster = Cluster::start(4);
-    let read_page = |index: usize, cursor: Cursor, wait_ms: u64| -> FeedPage {
+    let read_page = |index: usize, cursor: silverbrook_api::PageCursor, wait_ms: u64| -> FeedPage {
         let path = format!("/v1/members/1/feed?cursor={cursor}&limit=1&wait_ms={wait_ms}");
         parse_json(cluster.get(index, &path))
     };
-    let empty = read_page(0, Cursor::default(), 0);
+    let empty = read_page(0, Default::default(), 0);
     assert!(empty.entries.is_empty() && empty.is_caught_up);
     let outgoing =
         vec![create_transfer(1, 2, 1), create_transfer(2, 1, 2), create_transfer(1, 5, 3)];
@@ -57,7 +57,7 @@ fn feed_resumes_on_any_validator_without_a_gap_or_repeat() {
         let page = read_page(index, cursor, 60_000);
         entries.extend(page.entries);
         cursor = page.next_cursor;
-        if cursor.height > height {
+        if cursor.position.height > height {
             break;
         }
     }

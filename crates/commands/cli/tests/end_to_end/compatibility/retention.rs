@@ -247,10 +247,8 @@ fn gateway_of_the_preview_pays_new_keys_after_its_ledger_is_pruned() {
     assert_eq!(result["results"][0]["status"], "applied", "{result}");
 }
 
-/// Known failure: a cache whose epoch is not on the ledger cannot tell which of its heights are kept.
 /// The host reads the fixture's history before the validators prune it.
 #[test]
-#[should_panic(expected = "the host has lost its pruned payments")]
 fn restart_that_discards_a_seal_keeps_the_pruned_payments_of_a_host() {
     let (_machine, fixtures) = (lock_machine(), Fixtures::copy_version(3));
     let workspace = &fixtures.workspace;

@@ -7,6 +7,7 @@ use super::restart_evidence::{
     complete_restart, halt_ledger, restart_without_seals, start_with_backup,
 };
 use super::{rotate_key, submit_transfer};
+use crate::gateway::{CREATE, start_gateway};
 use crate::harness::{Devnet, Process, Workspace, lock_machine, wait_until};
 
 const FEED: &str = "feed --cluster net --member 0 --timeout 300";
@@ -103,9 +104,7 @@ fn blocked_search_and_statement_fail_after_a_restart_that_discards_their_heights
     }
 }
 
-/// A known failure: a cursor names no epoch.
 #[test]
-#[should_panic(expected = "the feed has accepted a cursor of discarded heights")]
 fn stored_cursor_of_a_discarded_height_is_refused() {
     let (_machine, workspace) = (lock_machine(), Workspace::new());
     let (mut devnet, _) = start_with_backup(&workspace);
@@ -113,10 +112,30 @@ fn stored_cursor_of_a_discarded_height_is_refused() {
     let output = workspace.run_command(FEED).stdout;
     let summary: serde_json::Value = output.lines().last().unwrap().parse().unwrap();
     let cursor = summary["next_cursor"].as_str().unwrap();
-    restart_ledger(&workspace, &mut devnet, height, &[0, 1, 2, 3]);
+    let kept_height = restart_ledger(&workspace, &mut devnet, height, &[0, 1, 2, 3]);
     submit_transfers_past(&workspace, height);
     let code = workspace.run_command(&format!("{FEED} --cursor {cursor}")).code;
     assert_ne!(code, 0, "the feed has accepted a cursor of discarded heights");
+
+    let (_gateway, caller) = start_gateway(&workspace, CREATE);
+    let refusal = caller.get_json(&format!("/v1/feed?cursor={cursor}"));
+    assert_eq!((&refusal["status"], &refusal["code"]), (&409.into(), &"history_discarded".into()));
+    let resume_cursor = refusal["resume_cursor"].as_str().unwrap();
+    let mut expected = caller.get_json("/v1/feed")["entries"].as_array().unwrap().clone();
+    expected.retain(|entry| entry["height"].as_u64() > Some(kept_height));
+    assert!(!expected.is_empty());
+    let page = caller.get_json(&format!("/v1/feed?cursor={resume_cursor}"));
+    assert_eq!(page["entries"].as_array(), Some(&expected));
+    let next_cursor = page["next_cursor"].as_str().unwrap();
+    workspace.expect_json(0, &format!("{FEED} --cursor {next_cursor}"));
+
+    // The earlier pages of a statement have its closing balance, so its last height counts too.
+    let statement = format!("/v1/accounts/0/statement?to_height={height}");
+    assert_eq!(caller.get_json(&format!("{statement}&cursor=1-0"))["code"], "history_discarded");
+    assert_eq!(
+        caller.get_json(&format!("{statement}&cursor={resume_cursor}"))["to_height"],
+        height
+    );
 }
 
 #[test]

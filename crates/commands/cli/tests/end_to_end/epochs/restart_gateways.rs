@@ -65,9 +65,7 @@ fn profile_drops_a_discarded_height_that_a_gateway_stored_during_the_halt() {
     check_profile_drops_discarded_height(0);
 }
 
-/// Known failure: the stored height names an epoch that the restarted ledger lacks.
 #[test]
-#[should_panic(expected = "the profile keeps the discarded height")]
 fn profile_drops_a_height_of_a_discarded_epoch_that_a_gateway_stored_during_the_halt() {
     check_profile_drops_discarded_height(2);
 }

@@ -1,7 +1,12 @@
 //! A height is stored before any output that rests on it.
 
+use std::fs::Permissions;
+use std::os::unix::fs::PermissionsExt;
+
 use rustix::process::Signal;
+use rustix::thread::{CapabilitySet, remove_capability_from_bounding_set};
 use serde_json::json;
+use walkdir::WalkDir;
 
 use crate::epochs::restart::{approve_highest_restart, install_restart};
 use crate::gateway::{CREATE, RESTART, start_gateway};
@@ -95,4 +100,38 @@ fn profile_is_told_of_a_restart_below_its_height_and_then_keeps_later_heights() 
     workspace.write_file(&name, format!("{} 0\n", later_height - 1));
     let output = workspace.run_command(balance);
     assert!(output.code == 0 && !output.stderr.contains("are lost"), "{}", output.stderr);
+}
+
+#[test]
+fn read_only_profile_keeps_its_height_in_the_users_state_directory() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let devnet = workspace.start_devnet("--accounts 8");
+    let height = pay_with_other_profile(&workspace, &devnet);
+    let directory = workspace.get_path("net");
+    let name = format!("verified-height-{:.16}", devnet.get_genesis_root());
+    _ = std::fs::remove_file(directory.join(&name));
+    let set_mode =
+        |mode| std::fs::set_permissions(&directory, Permissions::from_mode(mode)).unwrap();
+    set_mode(0o555);
+    let read_balance = |state_directory: &str| {
+        let arguments = format!("balance --cluster net --account 0 --min-height {height}");
+        let mut command = workspace.build_command(&arguments);
+        command.env("XDG_STATE_HOME", workspace.get_path(state_directory));
+        let run_command = || {
+            // Otherwise root ignores the mode. Only this thread and its child lose the capability.
+            _ = remove_capability_from_bounding_set(CapabilitySet::DAC_OVERRIDE);
+            command.output().unwrap()
+        };
+        std::thread::scope(|scope| scope.spawn(run_command).join().unwrap())
+    };
+    let (refused, served) = (read_balance("net/state"), read_balance("state"));
+    set_mode(0o755);
+
+    let message = String::from_utf8_lossy(&refused.stderr);
+    assert!(refused.status.code() == Some(2) && message.contains("XDG_STATE_HOME"), "{message}");
+    assert!(served.status.success(), "{}", String::from_utf8_lossy(&served.stderr));
+    let mut files = WalkDir::new(workspace.get_path("state")).into_iter().flatten();
+    let file = files.find(|file| file.file_name() == name.as_str()).unwrap();
+    let stored_height: u64 = std::fs::read_to_string(file.path()).unwrap().trim().parse().unwrap();
+    assert!(stored_height >= height);
 }
