@@ -70,6 +70,8 @@ time. The current rules and figures are in [docs/](../docs), and [bugs/](bugs/RE
 
 ## Clients and commands
 
+- [A floor for reads across gateways](read-barrier.md)
+- [Timelines](timelines.md)
 - [One submitter, with the ledger as its record](submitter.md)
 - [The gateway](gateway.md)
 - [When a gateway may refuse a key](final-refusals.md)
