@@ -31,7 +31,6 @@ pub fn write_packed_receipts(output: impl Write, samples: &[Sample]) -> csv::Res
         let (member, status) = (sample.member, sample.status.as_str());
         ReceiptRun { member, row_count: sample.row_count, status, height, first_index, receipt_ms }
     });
-    #[expect(clippy::result_large_err, reason = "`coalesce` returns both items in `Err`")]
     let mut runs = runs.coalesce(|run, next| {
         let get_common_fields =
             |run: &ReceiptRun<&'static str>| (run.member, run.status, run.height, run.receipt_ms);

@@ -201,7 +201,7 @@ impl HistoryReader {
             Err(CallError::Refused(problem)) if Some(problem.code) == self.disproved_refusal => {
                 Err(problem.into())
             }
-            Err(CallError::Refused(problem)) if matches!(problem.status, 400 | 404 | 410) => {
+            Err(CallError::Refused(problem)) if matches!(problem.status, 400 | 404 | 409 | 410) => {
                 Ok(Err(problem))
             }
             Err(error) => Err(error),
