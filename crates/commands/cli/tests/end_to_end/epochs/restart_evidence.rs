@@ -8,7 +8,7 @@ use super::restart::{
     format_proposal, install_restart, install_restart_with, propose_restart, wait_for_height,
 };
 use super::{CLUSTER, audit_ledger, rotate_key, submit_transfer, wait_until_voting};
-use crate::gateway::{COMMAND, CREATE, RESTART, start_gateway};
+use crate::gateway::{CREATE, RESTART, start_gateway};
 use crate::harness::{Devnet, Workspace, lock_machine, wait_until};
 
 /// Returns a devnet with one saved transfer, and its height, which the backup `old-backup` holds.
