@@ -15,7 +15,7 @@ use silverbrook_types::{Height, Reference, Transfer};
 use crate::error::Result;
 use crate::fingerprint::Fingerprint;
 use crate::payment::Payment;
-use crate::record::{SavedTransfer, Source};
+use crate::record::SavedTransfer;
 use crate::row_id::compute_key_fingerprint;
 use crate::{Index, PaymentFile, PaymentRow};
 
@@ -142,7 +142,7 @@ impl Matcher<'_> {
                     || saved.time.timestamp_ms + AMOUNT_WINDOW_MS >= self.timestamp_ms)
         };
         let is_match = |saved: &SavedTransfer| {
-            (query.rule != Rule::Release1Reference || saved.source == Source::Release1)
+            (query.rule != Rule::Release1Reference || saved.is_from_release_1())
                 && (self.is_included)(saved)
         };
         let mut found = Vec::new();

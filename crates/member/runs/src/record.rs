@@ -199,6 +199,11 @@ impl SavedTransfer {
         if let Source::Run(id) = self.source { Some(id) } else { None }
     }
 
+    /// A row of its journal is in a run, but has no key.
+    pub fn is_from_release_1(&self) -> bool {
+        self.source == Source::Release1 || self.get_run().is_some() && self.key.is_none()
+    }
+
     pub fn get_exact_id(&self) -> Option<RecordedId> {
         if let Some(IdKind::Exact(id)) = self.id_kind { Some(id) } else { None }
     }

@@ -75,6 +75,8 @@ pub(crate) struct Progress {
     /// Through this height, the index has the unchecked payments too. Format 4 stored those, and release 1
     /// made no others.
     pub program_height: Height,
+    /// Both gaps are above this height.
+    gap_start: Height,
 }
 
 /// Where a host keeps the index of `member`, relative to its other state.

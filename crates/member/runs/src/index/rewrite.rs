@@ -56,6 +56,7 @@ impl Index {
                 feed_gap,
                 covered_height,
                 program_height,
+                gap_start: Height(0),
             };
             let mut update = Update::new(self, progress);
             update.rewrite_entries()?;
@@ -90,6 +91,30 @@ impl Index {
         }
     }
 
+    /// Deletes the heights from the first gap on, if the validators have all of them again. A gap may date from
+    /// an outage of the member's own validator, which alone keeps them for good.
+    pub(super) async fn retry_gap(&self, ledger: &impl Ledger) -> Result<()> {
+        let (gap, start) = (self.find_gap()?, self.read_progress()?.gap_start);
+        if gap.is_none()
+            || ledger.read_feed(start, Some(1)).await?.gap.is_some()
+            || ledger.read_lane(start, Duration::ZERO).await?.gap.is_some()
+            || ledger.read_keys(start, Duration::ZERO).await?.gap.is_some()
+        {
+            return Ok(());
+        }
+        self.run_transaction(TransactionBehavior::Immediate, || {
+            if self.find_gap()? != gap {
+                return Ok(());
+            }
+            for run in self.list_values::<StoredRun>("SELECT value FROM runs", [])? {
+                self.write_run(&StoredRun { is_pruned: false, ..run })?;
+            }
+            self.delete_heights_above(start)?;
+            let (gap, feed_gap) = Default::default();
+            Update::new(self, Progress { gap, feed_gap, ..self.read_progress()? }).write_changes()
+        })
+    }
+
     fn delete_heights_above(&self, height: Height) -> Result<()> {
         for run in self.list_values("SELECT value FROM runs", [])? {
             self.rewind_run(run, height)?;
@@ -99,8 +124,15 @@ impl Index {
         self.execute_statement("DELETE FROM calls WHERE position >= ?", start)?;
         self.delete_fingerprints(start[0])?;
         let mut update = Update::new(self, self.read_progress()?);
-        let Progress { lane_height, feed_height, gap, feed_gap, covered_height, program_height } =
-            &mut update.progress;
+        let Progress {
+            lane_height,
+            feed_height,
+            gap,
+            feed_gap,
+            covered_height,
+            program_height,
+            ..
+        } = &mut update.progress;
         let gaps = [&mut gap.height, &mut feed_gap.height];
         for value in
             [lane_height, feed_height, covered_height, program_height].into_iter().chain(gaps)

@@ -2,6 +2,7 @@
 //! traffic. The lanes say which transfers those are, and the feed has their contents.
 
 use std::collections::HashMap;
+use std::ops::Range;
 use std::time::Duration;
 
 use itertools::Itertools;
@@ -56,11 +57,19 @@ pub(super) struct Update<'a> {
 impl Index {
     /// Reads the member's checked payments, and returns the time through which the index has them.
     pub async fn synchronize_payments(&self, ledger: &impl Ledger) -> Result<LedgerTime> {
+        let mut is_gap_retried = false;
         'epochs: loop {
             let epoch = self.follow_epoch(ledger).await?;
+            if !std::mem::replace(&mut is_gap_retried, true) {
+                tokio::select! {
+                    biased;
+                    result = self.retry_gap(ledger) => result?,
+                    () = wait_for_later_epoch(ledger, epoch) => continue,
+                }
+            }
             let Progress { lane_height, feed_height, .. } = self.read_progress()?;
-            let (mut after, mut requests, mut gaps) =
-                (lane_height.min(feed_height), Vec::new(), [None; 2]);
+            let start = lane_height.min(feed_height);
+            let (mut after, mut requests, mut gaps) = (start, Vec::new(), [None; 2]);
             let mut has_links = false;
             let page = loop {
                 let mut page = tokio::select! {
@@ -84,9 +93,10 @@ impl Index {
             }
             self.import_release_1(ledger, page.first_lane_height.previous()).await?;
             if has_links || gaps != [None; 2] {
-                self.apply_update(|update| update.append_requests(requests, gaps, after))?;
+                self.apply_update(|update| update.append_requests(requests, gaps, start..after))?;
             }
-            if page.is_caught_up {
+            let Progress { lane_height, feed_height, .. } = self.read_progress()?;
+            if page.is_caught_up && lane_height.min(feed_height) >= start {
                 return Ok(page.end);
             }
             tracing::info!(height = %after, "reading the member's payments from the ledger");
@@ -181,9 +191,15 @@ impl<'a> Update<'a> {
         &mut self,
         requests: Vec<IndexedRequest>,
         gaps: [Option<LedgerTime>; 2],
-        end: Height,
+        Range { start, end }: Range<Height>,
     ) -> Result<()> {
         let Progress { lane_height, feed_height, .. } = self.progress;
+        // Another command has deleted heights, which this one has not read.
+        if lane_height.min(feed_height) < start {
+            return Ok(());
+        } else if self.index.find_gap()?.is_none() {
+            self.progress.gap_start = lane_height.min(feed_height);
+        }
         raise_gap(&mut self.progress.gap, gaps[0], lane_height);
         gaps.into_iter().for_each(|gap| raise_gap(&mut self.progress.feed_gap, gap, feed_height));
         (self.progress.lane_height, self.progress.feed_height) =

@@ -194,6 +194,11 @@ impl MockLedger {
         state.pruned_height = state.pruned_height.max(Height(count as u64).previous());
     }
 
+    /// As when the member's own validator is back.
+    pub fn restore_history(&self) {
+        self.state.borrow_mut().pruned_height = Height(0);
+    }
+
     pub fn get_balance(&self, account: u32) -> u64 {
         self.state.borrow().accounts.accounts()[account as usize].balance.0
     }

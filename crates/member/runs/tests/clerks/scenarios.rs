@@ -97,3 +97,22 @@ async fn pruned_payment_stops_a_run_on_a_new_host() {
         Host::connect(&host.ledger).expect_rows("feb", "0,3,5,INV-9", expected).await;
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn gap_is_read_once_a_validator_has_it_again() {
+    let host = Host::new();
+    host.expect_rows("jan", "0,3,4,INV-8", Ok(1)).await;
+    let other = Host::connect(&host.ledger);
+    other.expect_rows("jan", "0,3,4,INV-8", Ok(0)).await;
+    host.expect_rows("feb", "0,3,5,INV-9", Ok(1)).await;
+    sleep(2 * DAY).await;
+    host.ledger.prune_history(DAY);
+    other.expect_rows("mar", "0,3,6,INV-10", Err("--ignore-pruned-keys")).await;
+    host.ledger.restore_history();
+    other.expect_rows("mar", "0,3,6,INV-9", Err("by the run feb")).await;
+    other.expect_rows("mar", "0,3,6,INV-10", Ok(1)).await;
+    assert_eq!(
+        Vec::from_iter(other.index.list_runs().unwrap().iter().map(|it| it.amount)),
+        [4, 5, 6]
+    );
+}

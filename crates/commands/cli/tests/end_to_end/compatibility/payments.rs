@@ -99,6 +99,10 @@ fn repeat_keyed_calls(Fixtures { workspace, expected, .. }: &Fixtures) {
 /// No balance would show a second payment of these rows, so it counts the statement's entries.
 fn repeat_runs_of_version_4(workspace: &Workspace) {
     assert_eq!(workspace.expect_json(0, LINKED_RUN)["paid_now"], 0);
+    for id in ["Zähler 1", "zähler 2", "ROW-7"] {
+        workspace.write_file("rows.csv", format!("from,to,amount,id\n0,2,999,{id}\n"));
+        workspace.expect_error(2, "submit --cluster net --transfers rows.csv", " id of a payment");
+    }
     post_gateway_run(workspace);
     let rejected = "submit --cluster net --transfers rejected.csv --allow-partial --repeat";
     assert_eq!(workspace.expect_json(1, rejected)["paid_now"], 0);

@@ -39,3 +39,12 @@ fn index_of_version_3_gains_the_present_fingerprints() {
     workspace.write_file("rows.csv", format!("{HEADER}0,1,21,Zähler 7\n"));
     workspace.expect_error(2, SUBMIT, "for \"Zähler 7\"");
 }
+
+#[test]
+fn row_of_a_release_1_journal_refuses_its_reference_with_leading_zeros() {
+    let (_machine, fixtures) = (lock_machine(), Fixtures::copy());
+    let (_devnet, workspace) = (fixtures.resume_ledger(), &fixtures.workspace);
+    workspace.run_command("submit --cluster net --transfers payments.csv --dry-run");
+    workspace.write_file("rows.csv", format!("{HEADER}0,2,999,0001\n"));
+    workspace.expect_error(2, SUBMIT, "payee and reference of a payment of 10 from");
+}
