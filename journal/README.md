@@ -55,6 +55,7 @@ time. The current rules and figures are in [docs/](../docs), and [bugs/](bugs/RE
 - [The cost of a vote](vote-cost.md)
 - [The cost of a request and of a call](request-cost.md)
 - [Restarting a validator](restart.md)
+- [A restart from signed inputs](disaster-recovery.md)
 - [Closing the gaps in recovery](recovery.md)
 - [State sync](state-sync.md)
 - [Backfill from pruned peers](backfill.md)

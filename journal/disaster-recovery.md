@@ -46,3 +46,4 @@ disaster that loses `data_dir`. Only a marker on the volume itself, which no aut
 
 `model_check/recovery` builds chains with real keys, loses disks twice, and lets the adversary choose the proposer, its inputs and the approvers. It calls
 `create_draft`, `decide_approval` and `decide_installation`, and checks the resulting chain against the ground truth. Three planted bugs are tests.
+Two changes of the production code by hand also failed it within its 200 seeds: revoking only revoked and not rotated keys, and accepting `f` intact approvals.
