@@ -32,7 +32,7 @@ enum Directory {
     Lost,
 }
 
-/// Unless the new gateway takes its directory, the old one keeps running, and validators accept its requests.
+/// Even seeds kill every validator before the first upgrade. Unless the new gateway takes its directory, the old one keeps running, and validators accept its requests.
 #[test]
 #[ignore = "needs the binary of an earlier release"]
 fn keys_of_an_earlier_gateway_execute_once_through_upgrades_in_random_order() {
@@ -63,6 +63,10 @@ fn keys_of_an_earlier_gateway_execute_once_through_upgrades_in_random_order() {
         pay_keys(&old, &mut calls, texts.into_iter().chain(uuids));
 
         let mut stored = StoredStates::default();
+        if seed % 2 == 0 {
+            start_call(&old, &mut calls);
+            run.kill_validators(400);
+        }
         for index in run.shuffle_indices() {
             kill_validator(&mut run.validators[index]);
             stored.read_validator(&run.workspace, index);

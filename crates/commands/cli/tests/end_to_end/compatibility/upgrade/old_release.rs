@@ -153,7 +153,7 @@ impl Run {
     }
 
     /// The survivors of the second kill still get proofs, and sign headers that no quorum certifies.
-    fn kill_validators(&mut self, max_delay_ms: u64) {
+    pub fn kill_validators(&mut self, max_delay_ms: u64) {
         for index in self.shuffle_indices() {
             kill_validator(&mut self.validators[index]);
             self.sleep_randomly(max_delay_ms);
