@@ -22,6 +22,7 @@ mod runs;
 mod server;
 mod startup;
 mod state;
+mod stopping;
 mod tls;
 mod token_file;
 mod tokens;
@@ -61,6 +62,8 @@ pub enum GatewayError {
     InvalidTokens,
     #[error("the file of named tokens has no token; run `silverbrook token add`")]
     NoTokens,
+    #[error("the gateway is stopping; ask another")]
+    Stopping,
     #[error("{0}")]
     TransferKey(String),
     #[error("cannot use the gateway data: {0}")]
@@ -109,6 +112,7 @@ impl From<GatewayError> for Problem {
             )
             | GatewayError::CallLog(..)
             | GatewayError::InvalidTokens
+            | GatewayError::Stopping
             | GatewayError::NoTokens => ErrorCode::NotReady,
             _ => {
                 tracing::error!(?error, "a call failed");

@@ -6,6 +6,7 @@ use std::path::PathBuf;
 use std::pin::pin;
 use std::sync::Arc;
 use std::task::Poll;
+use std::time::{Duration, Instant};
 
 use axum::http::request::Parts;
 use axum::middleware::from_fn_with_state;
@@ -28,11 +29,14 @@ use utoipa_axum::routes;
 use crate::startup::StartupServer;
 use crate::state::{Gateway, GatewayState};
 use crate::tls::{CertificateLoader, TlsFiles};
-use crate::{GatewayError, height_floor, monitoring, open_calls, reads, runs, tokens, writes};
+use crate::{
+    GatewayError, height_floor, monitoring, open_calls, reads, runs, stopping, tokens, writes,
+};
 
 const MIN_TOKEN_LENGTH: usize = 32;
 /// Descriptors for the two databases and other files, beyond those of the connections.
 const RESERVED_DESCRIPTORS: usize = 2 * MAX_CACHED_FILES + 64;
+const LOCK_RETRY_DELAY: Duration = Duration::from_millis(100);
 /// Every other path needs a token.
 const PUBLIC_PATHS: [&str; 3] = [paths::OPENAPI, paths::HEALTH, paths::READY];
 
@@ -48,6 +52,8 @@ pub struct GatewayConfig {
     pub call_log_file: Option<PathBuf>,
     pub submitter: SubmitterConfig,
     pub tls: Option<TlsFiles>,
+    /// How long `/ready` fails before the port closes.
+    pub stop_delay: Duration,
 }
 
 #[derive(OpenApi)]
@@ -106,7 +112,17 @@ pub async fn run_gateway(
         }
     };
     let client = client.prefer_validator(ValidatorIndex(signer.member().0))?;
-    let gateway = GatewayState::open(&config, client, signer)?;
+    // A predecessor keeps the data directory while its calls finish.
+    let lock_deadline = Instant::now() + defaults.drain_timeout;
+    let gateway = loop {
+        match GatewayState::open(&config, client.clone(), signer.clone()) {
+            Err(GatewayError::LockedStore(_)) if Instant::now() < lock_deadline => {
+                tokio::time::sleep(LOCK_RETRY_DELAY).await
+            }
+            result => break result?,
+        }
+    };
+    let shutdown = stopping::wait_for_stop(gateway.clone(), shutdown, config.stop_delay);
     // The data directory may hold a greater height than the profile.
     tokio::task::block_in_place(|| gateway.client.store_verified_state());
     let router = build_router(gateway.clone());
@@ -139,6 +155,7 @@ fn build_router(gateway: Gateway) -> Router {
         .route_layer(from_fn_with_state(gateway.clone(), height_floor::apply_min_height))
         .route_layer(from_fn_with_state(gateway.clone(), height_floor::publish_height))
         .route_layer(from_fn_with_state(gateway.clone(), open_calls::run_submission))
+        .route_layer(from_fn_with_state(gateway.clone(), stopping::answer_before_exit))
         .route(paths::OPENAPI, get(move |_: Query<EmptyQuery>| async { document }))
         .route(paths::READY, get(monitoring::check_readiness))
         .route(paths::METRICS, get(monitoring::get_metrics))

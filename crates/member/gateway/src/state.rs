@@ -20,6 +20,7 @@ use crate::open_calls::MemoryBudget;
 use crate::open_runs::OpenRuns;
 use crate::paid_rows::PaidRowFinder;
 use crate::reads::{AccountListCache, READ_TIMEOUT};
+use crate::stopping::StopState;
 use crate::tls::CertificateLoader;
 use crate::tokens::TokenTable;
 use crate::writes::parse_path_key;
@@ -49,6 +50,7 @@ pub struct GatewayState {
     pub late_results: LateResults,
     pub call_log: Option<CallLog>,
     pub metrics: Metrics,
+    pub stop: StopState,
     pub release1_store: Option<Arc<Release1Store>>,
     /// See [`DataDirectory::horizon_ms`].
     pub horizon_ms: u64,
@@ -83,6 +85,7 @@ impl GatewayState {
             memory_budget: Arc::default(),
             late_results: LateResults::default(),
             metrics: Metrics::new(),
+            stop: StopState::default(),
             history: HistoryReader::new(&client, Some(ValidatorIndex(member.0)), READ_TIMEOUT),
             account_list: AccountListCache::default(),
             prediction_lock: FairSemaphore::new(1),
@@ -141,6 +144,7 @@ impl GatewayState {
 
     /// Checks everything that a payment needs.
     pub fn check_readiness(&self) -> Result<()> {
+        self.stop.check_running()?;
         self.tokens.check_file()?;
         if let Some(log) = &self.call_log {
             log.check_readiness(&self.tokens.list_paying_names())?;

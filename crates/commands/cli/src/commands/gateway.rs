@@ -51,6 +51,10 @@ pub struct Arguments {
     #[arg(long, value_name = "SECONDS", default_value_t = DEFAULT_EXPIRY.as_secs())]
     #[arg(value_parser = clap::value_parser!(u64).range(1..=MAX_EXPIRY_SECONDS))]
     expiry: u64,
+    /// After SIGTERM, fail /ready but serve calls for this long, so that a load balancer can take the
+    /// gateway out first
+    #[arg(long, value_name = "SECONDS", default_value_t = 0)]
+    stop_delay: u16,
     #[command(flatten)]
     retention: RetentionArguments,
     /// Certificate chain, as PEM
@@ -101,6 +105,7 @@ impl Arguments {
             named_tokens_file: self.tokens,
             call_log_file: self.call_log.or(default_log),
             submitter: self.retention.create_config(Duration::from_secs(self.expiry)),
+            stop_delay: Duration::from_secs(self.stop_delay.into()),
             tls: tls.map(|(certificate, key)| TlsFiles { certificate, key }),
         };
         // A closed or blocked standard output must not stop the service.

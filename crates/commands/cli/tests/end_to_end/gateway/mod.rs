@@ -9,6 +9,7 @@ mod month_end;
 mod open_calls;
 mod refusals;
 pub mod runs;
+mod stopping;
 mod system_faults;
 mod token_file;
 pub mod tokens;
