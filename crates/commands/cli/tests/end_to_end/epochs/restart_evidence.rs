@@ -228,11 +228,11 @@ fn gateway_does_not_store_the_height_of_a_discarded_epoch_in_its_profile() {
     halt_ledger(&workspace, &devnet, height, &[0, 1, 2, 3]);
     restart_without_seals(&workspace, &mut devnet);
     let paths = list_profile_caches(&workspace, &devnet);
+    paths.iter().for_each(|path| fs::remove_file(path).unwrap());
     wait_until("the ledger has resumed", || {
         let output = workspace.run_command("change members --cluster net");
         output.code == 0 && !output.stderr.contains("too few validators")
     });
-    paths.iter().for_each(|path| _ = fs::remove_file(path));
 
     let (_gateway, caller) = start_gateway(&workspace, RESTART);
     caller.wait_until_ready();
