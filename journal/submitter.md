@@ -49,3 +49,22 @@ Latency at 15,250 calls/s on such a machine, each commit alternating with releas
 Wrong guess: that the tail came from the gateway's locks. Timing each request showed that the largest ones waited in the mempool, which served
 a member's small requests first; 3a63298 fixed that. Separately, 9d88084 moved the verified height to a file of its own, because its fsync
 waited behind the write of that height's keys. The two changes were measured only together.
+
+## Two send loops remain
+
+**Aim.** The gateway, `submit` and `transfer` should share one follower, send loop and store, with the lane and a recheck callback as parameters.
+
+**State.** The gateway and `transfer --key` use `Submitter`, with its key cache. `submit` and a `transfer` with a generated key use the sender of
+`member/runs`, which has no store and follows only checked payments. Both implement one rule: raise a request's checked height only over heights in which
+nothing conflicts with it.
+
+**What the split has cost.** The second sender raised the height over the calls that it does not follow. So it paid a generated key again that a gateway had
+paid while the first request was held. `held_command_does_not_pay_a_key_that_a_gateway_has_paid_meanwhile` showed two payments. It now reads the lane before it signs again.
+
+**What a merge needs,** by reading:
+
+1. `Submitter` on the `Ledger` trait instead of `Client`, or the property test of payments loses its mock and its virtual time.
+2. A start at the current height without a key cache, so that a generated key reads no history.
+3. Requests as the caller's unit. A run decides which guards each request has, whereas `Submitter` groups calls itself.
+
+The smaller step is the reverse: make the sender of `member/runs` the shared core, with the follower's pages as its input, and keep grouping, budgets and refusals above it.
