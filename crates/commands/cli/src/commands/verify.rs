@@ -10,7 +10,7 @@ use silverbrook_client::{ProofFile, VerifiedCall, VerifiedClaim, VerifiedReceipt
 use silverbrook_runs::explain_rejection;
 
 use silverbrook_types::{
-    Call, FinalityHeader, GenesisRoot, Height, Operation, Outcome, RequestKey, StateRoot,
+    Call, FinalityHeader, GenesisRoot, Height, Operation, Outcome, Reference, RequestKey, StateRoot,
 };
 
 use super::inclusion::{CertifiedHeight, InclusionArguments};
@@ -181,7 +181,8 @@ fn describe_operations(
             entry["from"] = json!(transfer.from);
             entry["to"] = json!(transfer.to);
             entry["amount"] = json!(transfer.amount);
-            entry["reference"] = json!(call.get_reference(offset));
+            entry["reference"] =
+                json!(call.get_reference(offset).filter(|it| *it != Reference::default()));
             entry["linked"] = transfer.linked.into();
             if let Some(reason) = explain_rejection(transfer, outcome) {
                 entry["reason"] = reason.into();
