@@ -203,7 +203,7 @@ groups:
         labels:
           severity: critical
         annotations:
-          summary: "{{ $labels.instance }} lacks idempotency keys that every validator has pruned"
+          summary: "{{ $labels.instance }} lacks idempotency keys that no reachable validator has"
           action: "See Key retention in docs/integrator.md."
       - alert: SilverbrookGatewayTokenExpires
         expr: silverbrook_gateway_token_expiry_timestamp_seconds - time() < 14 * 86400

@@ -19,7 +19,7 @@ const LOCK_RETRY_DELAY: Duration = Duration::from_millis(50);
 
 #[derive(Clone, Copy, clap::Args)]
 pub struct RetentionArguments {
-    /// A UUIDv7 key that is older is refused, and leaves the cache. Other keys stay for good
+    /// A UUIDv7 key that was paid earlier loses its result in the cache, and its retry is refused
     #[arg(long, value_name = "DAYS", default_value_t = DEFAULT_KEY_RETENTION_DAYS)]
     #[arg(value_parser = clap::value_parser!(u16).range(1..))]
     key_retention_days: u16,

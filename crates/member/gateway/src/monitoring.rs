@@ -74,8 +74,8 @@ pub async fn get_metrics(
         ("pending_calls", "Calls that wait for the ledger", status.pending_call_count as i64),
         (
             "keys_pruned",
-            "1 if unknown keys other than UUIDv7s are refused, because of pruned history",
-            status.refuses_opaque_keys.into(),
+            "1 if unknown keys are refused, because of pruned history",
+            status.refuses_unknown_keys.into(),
         ),
     ] {
         registry.register(name, help, ConstGauge::new(value));

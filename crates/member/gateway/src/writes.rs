@@ -233,11 +233,10 @@ pub fn convert_status(gateway: &Gateway, status: KeyStatus) -> Result<Arc<CallRe
             Problem::new(ErrorCode::RequestConflict, detail)
         }
         KeyStatus::Resolved(Resolution::Pruned) => {
-            let detail = "this key cannot be checked, so nothing is sent: it may have been paid \
-                before the key retention, in history that the validators have pruned, or by \
-                release 1, or it is a UUIDv7 that is dated too far ahead. Check the feed or an \
-                archive before you pay under a new UUIDv7 key. Any 32 hexadecimal digits are read \
-                as a UUID, so a hash needs a prefix";
+            let detail = "nothing is sent, because this key may be paid: before the key retention, by release 1, or \
+                in history that no reachable validator has. If keys_pruned is 1 in /metrics, start the \
+                member's validator, or run `history refill` on a wiped one, and retry this key. Otherwise \
+                check the feed before you pay under a new UUIDv7 key";
             Problem::new(ErrorCode::HistoryPruned, detail)
         }
         KeyStatus::Resolved(Resolution::LimitExceeded { spent, limit }) => {

@@ -10,6 +10,7 @@ use silverbrook_types::{Amount, KeyDigest};
 
 use crate::cache::{AcceptedCall, LaneCursor};
 use crate::pending::{CallState, PendingCall};
+use crate::retention::UnknownKey;
 use crate::{
     Budget, CallGuard, CallHandle, Resolution, Result, State, Submission, SubmitterError,
     UnsentReason, release1, sum_amounts,
@@ -109,10 +110,13 @@ impl State {
         Ok(if let Some(record) = self.find_equivalent_record(submission)? {
             Some(Resolution::Saved(record.into()))
         } else if self.is_key_pruned(
-            submission.key_time_ms,
-            submission.extension.may_be_hash,
-            Some(&submission.call),
-            Some(accepted_ms),
+            submission.iterate_keys(),
+            UnknownKey {
+                time_ms: submission.key_time_ms,
+                call: Some(&submission.call),
+                accepted_ms: Some(accepted_ms),
+            },
+            checked,
         )? {
             Some(Resolution::Pruned)
         } else if release1::may_still_pay(self, Some(&submission.call)) {

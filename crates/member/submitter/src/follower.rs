@@ -8,6 +8,7 @@ use silverbrook_api::{Cursor, Problem};
 use silverbrook_client::{ClientError, EpochId, LaneReader, VerifiedPage, get_unix_time_ms};
 use silverbrook_types::limits::MAX_EXPIRY_MS;
 use silverbrook_types::{Height, KeyDigest, KeyPage, Lane, LaneStart, LedgerClock, Outcome};
+use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
 use crate::cache::{Gap, LaneCursor};
@@ -27,6 +28,9 @@ const MAX_BUFFERED_RECORDS: usize = 1 << 20;
 /// Bounds the time between two reports of progress.
 const MAX_BUFFER_AGE: Duration = Duration::from_secs(1);
 const RETRY_DELAY: Duration = Duration::from_millis(200);
+/// How long a start waits for a validator that has the history of a gap.
+const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
+const PROBE_INTERVAL: Duration = Duration::from_secs(5);
 const RECEIPT_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_CONCURRENT_RECEIPTS: usize = 32;
 
@@ -41,19 +45,32 @@ struct Follower {
     indexer: KeylessIndexer,
     /// Earlier links are pruned, and an earlier release has read them into the cache.
     legacy_end_ms: u64,
+    /// The lane is being read again from here. The cursor keeps its gap until that has caught up.
+    refill: Option<LaneStart>,
+    /// Has a task while the cursor has a gap. It ends once a validator has some of that history.
+    gap_probe: JoinSet<LaneStart>,
 }
 
 pub(crate) async fn follow_lane(state: Arc<State>) -> Result<()> {
     let reader = LaneReader::new(&state.client, state.signer.member(), Lane::Keys);
     let cursor = state.view.borrow().cursor;
     let indexer = KeylessIndexer::new(&state);
-    let mut follower =
-        Follower { state, reader, cursor, records: Vec::new(), indexer, legacy_end_ms: 0 };
+    let mut follower = Follower {
+        state,
+        reader,
+        cursor,
+        records: Vec::new(),
+        indexer,
+        legacy_end_ms: 0,
+        refill: None,
+        gap_probe: JoinSet::new(),
+    };
     while let Err(error) = follower.prepare_cache().await {
         follower.report_error(error).await?;
     }
     let mut written_at = Instant::now();
     loop {
+        follower.poll_gap_probe();
         match follower.read_page().await {
             Ok(false)
                 if follower.records.len() < MAX_BUFFERED_RECORDS
@@ -83,30 +100,53 @@ impl State {
 }
 
 impl Follower {
-    /// Goes back to the start of a gap if a validator now has some of its history.
+    /// Goes back to the keys that the cache lacks, if a validator now has some of their history.
     async fn prepare_cache(&mut self) -> Result<()> {
         self.state.confirm_epoch(self.cursor).await?;
         self.indexer.prepare_index(&mut self.cursor).await?;
-        let Some(gap) = self.cursor.gap else { return Ok(()) };
-        let start = LaneStart { after: gap.after, since_ms: 0 };
-        self.cursor.gap = match self.reader.read_page(start, Duration::ZERO).await {
-            Ok(_) => None,
-            Err(ClientError::Pruned(Problem { min_since_ms: Some(end_ms), .. }))
-                if end_ms < gap.end_ms =>
-            {
-                Some(Gap { end_ms, ..gap })
+        let reader = create_probe_reader(&self.state);
+        // A cache that lacks only deleted keys gains nothing from a part of the lane.
+        let deleted =
+            self.state.cache.has_deleted_keys().then_some(Gap { after: Height(0), end_ms: 0 });
+        for gap in deleted.into_iter().chain(self.cursor.gap) {
+            if let Some(start) = probe_gap(&reader, gap).await {
+                self.start_refill(start);
+                break;
             }
-            Err(ClientError::Pruned(_)) => return Ok(()),
-            Err(error) => return Err(error.into()),
-        };
-        self.cursor.rewind_to(gap.after);
-        self.cursor.limit_legacy_height(gap.after);
+        }
         Ok(())
+    }
+
+    /// Starts to fill the gap once that is possible, so that a running process needs no restart.
+    fn poll_gap_probe(&mut self) {
+        let Some(gap) = self.cursor.gap.filter(|_| self.refill.is_none()) else { return };
+        if let Some(Ok(start)) = self.gap_probe.try_join_next() {
+            self.start_refill(start);
+        } else if self.gap_probe.is_empty() {
+            let reader = create_probe_reader(&self.state);
+            self.gap_probe.spawn(async move {
+                loop {
+                    sleep(PROBE_INTERVAL).await;
+                    if let Some(start) = probe_gap(&reader, gap).await {
+                        return start;
+                    }
+                }
+            });
+        }
+    }
+
+    fn start_refill(&mut self, start: LaneStart) {
+        tracing::info!(after = %start.after, "reading keys again that the cache lacks");
+        (self.refill, self.legacy_end_ms) = (Some(start), 0);
+        self.cursor.rewind_to(start.after);
+        self.cursor.limit_legacy_height(start.after);
     }
 
     /// Buffers the next page, and returns whether it ends at its validator's newest height.
     async fn read_page(&mut self) -> Result<bool> {
-        let since_ms = self.cursor.gap.map_or(0, |gap| gap.end_ms).max(self.legacy_end_ms);
+        let gap_end_ms = self.cursor.gap.map_or(0, |gap| gap.end_ms);
+        let since_ms =
+            self.refill.map_or(gap_end_ms, |start| start.since_ms).max(self.legacy_end_ms);
         match self.poll_lane(LaneStart { after: self.cursor.height, since_ms }).await {
             Ok(VerifiedPage { page, header }) => {
                 let client = &self.state.client;
@@ -147,13 +187,17 @@ impl Follower {
             {
                 tracing::warn!(
                     end_ms,
-                    "the validators have pruned keys that the cache lacks, so a key that is neither \
-                     cached nor a later UUIDv7 cannot be checked"
+                    "no validator that answers has all of the member's keys, so each key that the cache \
+                     lacks is refused. Start the member's validator, or if it was wiped, run \
+                     `history refill` there"
                 );
                 // A false claim must not hide the links that are still to come.
                 let end_ms = end_ms.min(self.reader.read_ledger_time_ms().await? + 1);
-                let after = self.cursor.gap.map_or(self.cursor.height, |gap| gap.after);
-                self.cursor.gap = Some(Gap { after, end_ms });
+                let gap = self.cursor.gap.unwrap_or(Gap { after: self.cursor.height, end_ms });
+                let after = gap.after.min(self.cursor.height);
+                self.cursor.gap = Some(Gap { after, end_ms: end_ms.max(gap.end_ms) });
+                // Dropping the set aborts the probe of the previous gap.
+                (self.refill, self.gap_probe) = (None, JoinSet::new());
                 Ok(false)
             }
             Err(error) => Err(error.into()),
@@ -175,12 +219,20 @@ impl Follower {
     }
 
     async fn publish_records(&mut self, is_caught_up: bool) -> Result<()> {
+        let refill = self.refill.take_if(|_| is_caught_up);
+        if let Some(LaneStart { after, since_ms }) = refill {
+            self.cursor.gap = (since_ms > 0).then_some(Gap { after, end_ms: since_ms });
+        }
+        let is_lane_reread = refill == Some(LaneStart::default());
         let (records, mut cursor) = (std::mem::take(&mut self.records), self.cursor);
         *self.state.follower_error.lock() = None;
         let previous = *self.state.view.borrow();
-        if cursor != previous.cursor {
+        if cursor != previous.cursor || refill.is_some() {
             let write = self.state.run_blocking(move |state| {
                 state.cache.append_records(&records, &mut cursor)?;
+                if is_lane_reread {
+                    state.cache.mark_keys_restored()?;
+                }
                 resolve_calls(state, records).map(|()| cursor)
             });
             self.cursor = write.await?;
@@ -205,6 +257,22 @@ impl Follower {
         self.state.view.send_if_modified(|view| std::mem::take(&mut view.is_caught_up));
         sleep(RETRY_DELAY).await;
         Ok(())
+    }
+}
+
+fn create_probe_reader(state: &State) -> LaneReader {
+    LaneReader::new(&state.client, state.signer.member(), Lane::Keys).with_timeout(PROBE_TIMEOUT)
+}
+
+/// The start from which a validator now serves more of the lane than the cache has read of `gap`.
+async fn probe_gap(reader: &LaneReader, gap: Gap) -> Option<LaneStart> {
+    let start = LaneStart { after: gap.after, since_ms: 0 };
+    match reader.read_page(start, Duration::ZERO).await {
+        Ok(_) => Some(start),
+        Err(ClientError::Pruned(Problem { min_since_ms: Some(since_ms), .. })) => {
+            (since_ms < gap.end_ms).then_some(LaneStart { since_ms, ..start })
+        }
+        Err(_) => None,
     }
 }
 

@@ -1,8 +1,7 @@
 //! Idempotency keys, and the digests under which the ledger records them.
 //!
-//! Forgetting a key would let a late retry pay twice, unless the key itself shows that it is old. A
-//! UUIDv7 starts with its creation time, and its digest keeps that prefix, so a cache can delete
-//! such keys by range and refuse them from then on.
+//! A UUIDv7 starts with its creation time, and its digest keeps that prefix, so a cache finds its old
+//! keys by range.
 //!
 //! A spelling keeps the digest that earlier releases gave it. If that is not the digest of its
 //! canonical form, its request carries that one too, as an alias, and so conflicts with both.
@@ -110,11 +109,6 @@ impl IdempotencyKey {
     /// Some libraries escape a backslash in quotes and others do not, so such a key has two readings.
     pub(crate) fn has_backslash(&self) -> bool {
         self.text.contains('\\') || self.get_canonical_text().contains('\\')
-    }
-
-    /// Whether the key has the length of a UUID without hyphens, so that its time may be a coincidence.
-    pub(crate) fn may_be_hash(&self) -> bool {
-        self.get_canonical_text().len() == uuid::fmt::Simple::LENGTH
     }
 
     /// The key under which `owner` pays if another owner has used this one first.

@@ -58,6 +58,7 @@ pub use self::record::{
 };
 use self::refusal::Refusals;
 pub use self::release1::{Release1Database, convert_to_release1};
+use self::retention::UnknownKey;
 
 pub const DEFAULT_KEY_RETENTION_DAYS: u16 = 30;
 /// The report that a call is pending or saved waits this long for the disk. It is true without the write too.
@@ -69,7 +70,7 @@ type Result<T> = std::result::Result<T, SubmitterError>;
 pub struct SubmitterConfig {
     /// Time from accepting a call to its expiry. At most 120 s, less the clock error.
     pub expiry: Duration,
-    /// A UUIDv7 key that is older is deleted from the cache, and refused. Other keys stay for good.
+    /// A UUIDv7 key that was used earlier loses its result, and is refused. Other keys keep theirs.
     pub key_retention: Duration,
     /// The caller's assertion that no key from pruned history, or from release 1, is used again.
     pub ignores_pruned_keys: bool,
@@ -105,8 +106,8 @@ pub struct SubmitterStatus {
     pub pending_call_count: usize,
     /// The end of the pruned history that the cache lacks.
     pub gap_end_ms: Option<u64>,
-    /// Whether that history makes the submitter refuse each unknown key that is no UUIDv7.
-    pub refuses_opaque_keys: bool,
+    /// Whether that history makes the submitter refuse each unknown key.
+    pub refuses_unknown_keys: bool,
 }
 
 #[derive(Clone, Debug, thiserror::Error)]
@@ -307,24 +308,22 @@ impl Submitter {
     ) -> Result<Option<CallHandle>> {
         let (state, digest) = (&self.state, key.compute_digest());
         let keys = std::iter::once(digest).chain(key.compute_alias_digest());
+        let mut checked = state.view.borrow().cursor;
         let mut found = state.find_known_call(keys.clone())?;
         if found.is_none() {
             let confirmation = tokio::time::timeout(timeout, state.wait_for_confirmation());
             confirmation.await.map_err(|_| self.describe_delay())?;
+            checked = state.view.borrow().cursor;
             let related = state.find_related_record(key.compute_related_digest())?;
-            found = state.find_known_call(keys)?.or(related.map(CallState::from));
+            found = state.find_known_call(keys.clone())?.or(related.map(CallState::from));
         }
         if found.is_none() {
             state.quorum.check_clock(state.config.expiry)?;
             let timestamp_ms = state.view.borrow().cursor.timestamp_ms;
             let accepted = state.cache.read_accepted_call(digest)?;
             let accepted_ms = accepted.as_ref().map(|call| call.accepted_ms);
-            found = match state.is_key_pruned(
-                key.get_time_ms(),
-                key.may_be_hash(),
-                call,
-                accepted_ms,
-            )? {
+            let unknown = UnknownKey { time_ms: key.get_time_ms(), call, accepted_ms };
+            found = match state.is_key_pruned(keys, unknown, checked)? {
                 true => Some(CallState::Resolved(Resolution::Pruned)),
                 false if release1::may_still_pay(state, call) => {
                     Some(CallState::Resolved(Resolution::Unsent(UnsentReason::Release1MayPay)))
@@ -446,7 +445,7 @@ impl Submitter {
             height: view.cursor.height,
             pending_call_count: self.state.pending.lock().len(),
             gap_end_ms: self.state.get_gap_end_ms(),
-            refuses_opaque_keys: view.cursor.gap.is_some()
+            refuses_unknown_keys: view.cursor.gap.is_some()
                 && !self.state.config.ignores_pruned_keys,
         }
     }

@@ -39,8 +39,8 @@ pub(crate) struct SubmissionExtension {
     origin: Option<CallOrigin>,
     pub guard: CallGuard,
     pub related: Option<RelatedDigest>,
-    /// See [`IdempotencyKey::may_be_hash`].
-    pub may_be_hash: bool,
+    /// A field of format version 4, which the stored encoding keeps.
+    _may_be_hash: bool,
     /// A refusal of the key above this height abandons the call. `None` until it is admitted.
     pub accepted_height: Option<Height>,
     /// Its request has a placeholder instead of the call.
@@ -107,8 +107,8 @@ pub enum Resolution {
     Expired,
     /// The ledger has the key with other contents.
     Conflict(Arc<CallRecord>),
-    /// An earlier use of the key would be in history that is no longer available, or the key is
-    /// dated so far ahead that a later retry could not be checked.
+    /// The key was used and its result is no longer kept, or an earlier use would be in history that is
+    /// not available.
     Pruned,
     /// The ledger shows that the owner has spent too much of the day's `limit` for this call, and has
     /// saved its refusal.
@@ -141,7 +141,6 @@ impl Submission {
         let extension = SubmissionExtension {
             alias: key.compute_alias_digest(),
             related: key.compute_related_digest(),
-            may_be_hash: key.may_be_hash(),
             has_backslash: key.has_backslash(),
             ..Default::default()
         };

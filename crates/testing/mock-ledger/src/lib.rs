@@ -78,6 +78,8 @@ pub struct Records {
     certificate: FinalityCertificate,
     /// Every validator has pruned the links that are older.
     pub pruned_before_ms: u64,
+    /// Validator 0 serves its member's pruned links nevertheless, as one that was not wiped does.
+    pub has_own_log: bool,
     /// A validator that claims absence hides them.
     pub seals: Vec<CertifiedSeal>,
     /// How long each validator takes to answer a read of the epochs.
@@ -138,6 +140,7 @@ impl MockLedger {
         let header = FinalityCertificate::genesis(&committee).statement;
         let records = Mutex::new(Records {
             pruned_before_ms: 0,
+            has_own_log: false,
             seals: Vec::new(),
             epoch_delays: Default::default(),
             urls: Vec::new(),
@@ -460,8 +463,11 @@ async fn handle_lane_read(
             value.links.push(LaneLink { height, timestamp_ms, entries: vec![keys.clone()] });
         }
     }
-    let min_since_ms =
-        if behaviour == Behaviour::ClaimsPruned { u64::MAX } else { records.pruned_before_ms };
+    let min_since_ms = match behaviour {
+        Behaviour::ClaimsPruned => u64::MAX,
+        _ if index == 0 && records.has_own_log => 0,
+        _ => records.pruned_before_ms,
+    };
     if value.links.iter().any(|link| link.timestamp_ms < min_since_ms) {
         let problem = Problem::new(ErrorCode::HistoryPruned, "pruned");
         return Err(convert_problem(Problem { min_since_ms: Some(min_since_ms), ..problem }));

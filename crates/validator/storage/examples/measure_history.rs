@@ -1,8 +1,9 @@
 //! Fills a data directory with the traffic of 400 uneven members, and times their history reads.
 //!
-//! `cargo run --release -p silverbrook-storage --example measure_history -- DIRECTORY TRANSFERS`
+//! `cargo run --release -p silverbrook-storage --example measure_history -- DIRECTORY TRANSFERS MEMBER`
 //!
-//! Each transfer of the largest member, about a ninth of all, is a call with an idempotency key. An
+//! `MEMBER` is the validator's own. Its reads are timed before and after its log is built. Each transfer of
+//! the largest member, 0, and of the median one, 200, is a call with an idempotency key. An
 //! existing `DIRECTORY` is read again. The reads are timed twice: alone, and beside a writer that
 //! adds 30,000 transfers a second.
 
@@ -15,7 +16,7 @@ use std::time::{Duration, Instant};
 
 use rand::RngExt;
 use rayon::prelude::*;
-use silverbrook_api::Cursor;
+use silverbrook_api::{Cursor, PaymentQuery, PaymentSearch};
 use silverbrook_storage::{
     BalanceAnchor, FeedQuery, LaneQuery, Options, Snapshot, StatementQuery, Storage,
 };
@@ -28,13 +29,17 @@ const BATCH_TRANSFERS: u64 = 3_000;
 const BATCH_INTERVAL_MS: u64 = 100;
 /// Batches for each fsync while the history is filled.
 const FILL_GROUP_SIZE: u64 = 100;
+const SETTLING_TIME: Duration = Duration::from_secs(2);
+/// The largest member and the median one. The others give no keys.
+const KEYED_MEMBERS: [u16; 2] = [0, 200];
 const ROOT: GenesisRoot = GenesisRoot([1; 32]);
 
 type Result<T> = std::result::Result<T, Box<dyn Error + Send + Sync>>;
 
 fn main() -> Result<()> {
-    let [_, directory, transfer_count] = &std::env::args().collect::<Vec<_>>()[..] else {
-        return Err("pass a directory and a number of transfers".into());
+    let [_, directory, transfer_count, own_member] = &std::env::args().collect::<Vec<_>>()[..]
+    else {
+        return Err("pass a directory, a number of transfers and the validator's own member".into());
     };
     let last_height = Height(transfer_count.parse::<u64>()? / BATCH_TRANSFERS);
     let (storage, _) = Storage::open(Path::new(directory), ROOT, Options::default())?;
@@ -52,6 +57,26 @@ fn main() -> Result<()> {
         }
         Ok((storage.get_finalized_height().0 * BATCH_TRANSFERS) as usize)
     })?;
+    let own_member = MemberIndex(own_member.parse()?);
+    println!("without an own log:");
+    time_chains(&storage, own_member)?;
+    storage.start_own_log(own_member)?;
+    report_duration("build the own log", || {
+        let search = PaymentSearch::default();
+        let (start_at, mut previous_bytes) = (Instant::now(), 0);
+        // The log is complete once a search succeeds and the directory has stopped growing.
+        while start_at.elapsed() < SETTLING_TIME
+            || std::mem::replace(&mut previous_bytes, storage.get_usage()?.total_bytes)
+                != previous_bytes
+            || storage.find_payments(own_member, &search).is_err()
+        {
+            std::thread::sleep(SETTLING_TIME);
+        }
+        Ok((last_height.0 * BATCH_TRANSFERS) as usize)
+    })?;
+    println!("with an own log:");
+    time_chains(&storage, own_member)?;
+    time_payment_search(&storage, own_member)?;
     time_reads(&storage, &accounts, last_height)?;
 
     println!("beside the writer:");
@@ -93,15 +118,7 @@ fn time_reads(storage: &Storage, accounts: &[Account], last_height: Height) -> R
     })?;
     report_duration("search by reference", || search_reference(storage, 7 * BATCH_TRANSFERS))?;
     for member in [399, 398] {
-        report_duration(&format!("whole feed of member {member}"), || {
-            read_chain(member, last_height, |query| {
-                let (page, certificate) = storage.read_transfer_page(query)?;
-                let header = certificate.ok_or("the history is empty")?.statement;
-                let page: TransferPage = borsh::from_slice(&encode(&page))?;
-                page.verify(query.member, query.start, &header)?;
-                Ok((page.links.iter().map(|link| link.entries.len()).sum(), header.height))
-            })
-        })?;
+        time_feed(storage, MemberIndex(member), last_height)?;
     }
     report_duration("all balances at height 0", || {
         let mut snapshot =
@@ -113,13 +130,57 @@ fn time_reads(storage: &Storage, accounts: &[Account], last_height: Height) -> R
     })
 }
 
+fn time_feed(storage: &Storage, member: MemberIndex, last_height: Height) -> Result<()> {
+    report_duration(&format!("whole feed of member {member}"), || {
+        read_chain(member, last_height, |query| {
+            let (page, certificate) = storage.read_transfer_page(query)?;
+            let header = certificate.ok_or("the history is empty")?.statement;
+            let page: TransferPage = borsh::from_slice(&encode(&page))?;
+            page.verify(query.member, query.start, &header)?;
+            Ok((page.links.iter().map(|link| link.entries.len()).sum(), header.height))
+        })
+    })
+}
+
+fn time_chains(storage: &Storage, member: MemberIndex) -> Result<()> {
+    let last_height = storage.get_finalized_height();
+    time_feed(storage, member, last_height)?;
+    report_duration(&format!("all keys of member {member}"), || {
+        read_chain(member, last_height, |query| {
+            let (page, certificate) = storage.read_key_page(query, Lane::Keys)?;
+            let header = certificate.ok_or("the history is empty")?.statement;
+            page.verify(query.member, Lane::Keys, query.start, &header)?;
+            let requests = page.links.iter().flat_map(|link| &link.entries);
+            Ok((requests.map(|request| request.calls.len()).sum(), header.height))
+        })
+    })
+}
+
+fn time_payment_search(storage: &Storage, member: MemberIndex) -> Result<()> {
+    for row_count in [2, 500] {
+        let queries = (0..row_count).flat_map(|row| {
+            let (to, amount) = (draw_account(), Amount(row));
+            let reference = format!("invoice-{row}");
+            [
+                PaymentQuery::Reference { to, reference },
+                PaymentQuery::Amount { to, amount, since_ms: 0 },
+            ]
+        });
+        let search = PaymentSearch { queries: queries.collect(), ..PaymentSearch::default() };
+        report_duration(&format!("payments that match {row_count} rows"), || {
+            Ok(storage.find_payments(member, &search)?.matches.len())
+        })?;
+    }
+    Ok(())
+}
+
 /// `read_page` returns a page's entry count and last height.
 fn read_chain(
-    member: u16,
+    member: MemberIndex,
     last_height: Height,
     read_page: impl Fn(LaneQuery) -> Result<(usize, Height)>,
 ) -> Result<usize> {
-    let (member, mut start, mut total_count) = (MemberIndex(member), LaneStart::default(), 0);
+    let (mut start, mut total_count) = (LaneStart::default(), 0);
     while start.after < last_height {
         let (count, end) = read_page(LaneQuery {
             member,
@@ -133,10 +194,17 @@ fn read_chain(
 }
 
 fn report_duration(name: &str, read: impl FnOnce() -> Result<usize>) -> Result<()> {
-    let started_at = Instant::now();
+    let (started_at, start_bytes) = (Instant::now(), count_read_bytes());
     let entry_count = read()?;
-    println!("{name}: {entry_count} entries in {:.2?}", started_at.elapsed());
+    let (elapsed, byte_count) = (started_at.elapsed(), count_read_bytes() - start_bytes);
+    println!("{name}: {entry_count} entries in {elapsed:.2?}, with {byte_count} bytes read");
     Ok(())
+}
+
+/// What this process has read from files, or 0 on a system other than Linux.
+fn count_read_bytes() -> u64 {
+    let counters = std::fs::read_to_string("/proc/self/io").unwrap_or_default();
+    counters.lines().find_map(|line| line.strip_prefix("rchar: ")?.parse().ok()).unwrap_or(0)
 }
 
 /// Storage checks no signature, proof or state root, so this makes none.
@@ -243,7 +311,7 @@ fn create_batch(height: Height) -> Batch {
         let key = RequestKey { member, id: RequestId(rand::random()) };
         let mut request =
             Request::from_calls(key, expiry_ms, Lane::Keys, height, Salt::default(), calls);
-        request.extension.take_if(|_| member != MemberIndex(0));
+        request.extension.take_if(|_| !KEYED_MEMBERS.contains(&member.0));
         SignedRequest { request, signature: Default::default() }
     });
     Batch::new(requests.collect())

@@ -1,5 +1,7 @@
 //! A member's feed, verified against the lane table of a finality certificate.
 
+use std::time::Duration;
+
 use silverbrook_api::{
     Certified, Cursor, DEFAULT_PAGE_ENTRIES, ErrorCode, FeedEntry, FeedPage, FeedQuery, LaneQuery,
     MAX_LANE_PAGE_BYTES, PageCursor, paths,
@@ -7,11 +9,14 @@ use silverbrook_api::{
 use silverbrook_types::limits::MAX_PAGE_ENTRIES;
 use silverbrook_types::{
     CommonHeight, FinalityHeader, Height, LaneStart, MemberIndex, Timeline, TransferPage,
+    ValidatorIndex,
 };
 
 use super::{HistoryReader, append_query, find_later_start};
 use crate::failover::{LastError, MIN_HEDGE_DELAY, Schedule};
 use crate::{CallError, Client, ClientError, ProofError};
+
+const OWN_LOG_TIMEOUT: Duration = Duration::from_secs(1);
 
 impl HistoryReader {
     /// Reads one page. Passing each `next_cursor` to the next call yields every transfer once.
@@ -82,7 +87,11 @@ impl HistoryReader {
             limit: Some(limit),
             wait_ms: Some(0),
         };
-        let Some((page, header)) = self.read_transfer_page(member, lane_query).await? else {
+        let proved = match self.read_transfer_page(member, lane_query).await? {
+            None => self.read_page_from_own_log(member, lane_query).await,
+            proved => proved,
+        };
+        let Some((page, header)) = proved else {
             return self.read_unproved_feed(member, query, None).await;
         };
         let first_height = header.lanes.map_or(header.height.next(), |lanes| lanes.first_height);
@@ -132,6 +141,23 @@ impl HistoryReader {
         let page: FeedPage =
             self.read_agreed(&append_query(&paths::format_feed(member), &query)).await?;
         Ok(FeedPage { height, is_caught_up: page.next_cursor.position.height > height, ..page })
+    }
+
+    /// The validator of `member` keeps its pruned feed too.
+    async fn read_page_from_own_log(
+        &self,
+        member: MemberIndex,
+        query: LaneQuery,
+    ) -> Option<(TransferPage, FinalityHeader)> {
+        let validator = ValidatorIndex(member.0);
+        if !self.client.route.list_validators().contains(&validator)
+            || self.client.shared.suspensions.get_fault(validator).is_some()
+        {
+            return None;
+        }
+        let (client, timeout) =
+            (self.client.pin_validator(validator).ok()?, self.timeout.min(OWN_LOG_TIMEOUT));
+        Self { client, timeout, ..self.clone() }.read_transfer_page(member, query).await.ok()?
     }
 
     /// Returns `None` if a validator claims to have pruned history that the proof needs.

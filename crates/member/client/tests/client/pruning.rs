@@ -179,14 +179,13 @@ async fn trusted_validator_that_is_behind_does_not_make_an_account_unknown() {
     assert_eq!(reader.read_statement(AccountId(1), query).await.unwrap().owner, MemberIndex(1));
 }
 
-// Known failure: the silent validator may be the last that keeps the lane, so the read waits for it.
 #[tokio::test]
-#[should_panic(expected = "the read waits for its timeout")]
-async fn pruned_lane_is_reported_before_the_timeout_while_a_validator_is_silent() {
-    let client = start_pruned_ledger(Behaviour::Paused).await;
+async fn pruned_lane_is_read_from_the_own_validator_while_another_is_silent() {
+    let behaviours =
+        [Behaviour::Honest, Behaviour::ClaimsPruned, Behaviour::ClaimsPruned, Behaviour::Paused];
+    let client = start_ledger_with_link(behaviours).await;
     let result = tokio::time::timeout(Duration::from_secs(10), read_lane(&client)).await;
-    let error = result.expect("the read waits for its timeout").err();
-    assert!(matches!(error, Some(ClientError::Pruned(_))), "got {error:?}");
+    assert_eq!(result.expect("the read waits for its timeout").unwrap().page.links.len(), 1);
 }
 
 #[tokio::test]
@@ -211,6 +210,10 @@ async fn lane_that_only_a_paused_validator_keeps_is_read_once_it_resumes() {
 async fn start_pruned_ledger(last_behaviour: Behaviour) -> Client {
     let mut behaviours = [Behaviour::ClaimsPruned; 4];
     behaviours[3] = last_behaviour;
+    start_ledger_with_link(behaviours).await
+}
+
+async fn start_ledger_with_link(behaviours: [Behaviour; 4]) -> Client {
     let (_ledger, client, signer) = start_ledger(behaviours).await;
     let (key, operations) = (Some(KeyDigest::compute("test", &0)), vec![Operation::OpenAccount]);
     let call = Call { key, operations, ..Call::default() };

@@ -9,6 +9,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use silverbrook_client::EpochId;
 use silverbrook_types::{Digest, Height, encode};
 
+use super::dropping::StoredKey;
 use super::{KeyCache, MIN_INGESTED_RECORDS, Table, Total, decode_extended_value, decode_value};
 use crate::release1::KeylessIndex;
 use crate::{Budget, CallRecord, Result};
@@ -94,8 +95,8 @@ impl KeyCache {
     ) -> Result<Option<Height>> {
         let mut entries = self.entries.prefix(Table::Records.encode_key(&[]));
         self.mark_damage(entries.try_fold(None, |first: Option<Height>, entry| {
-            let record = decode_value(&entry.value()?)?;
-            Ok(first.into_iter().chain(is_match(&record).then_some(record.height)).min())
+            let record = StoredKey::decode(&entry.value()?)?.into_record().filter(&is_match);
+            Ok(first.into_iter().chain(record.map(|record| record.height)).min())
         }))
     }
 
@@ -141,10 +142,12 @@ impl KeyCache {
         }
         for entry in self.entries.prefix(Table::Records.encode_key(&[])) {
             let (key, value) = entry.into_inner()?;
-            let record: CallRecord = decode_value(&value)?;
-            if record.height > height {
+            let stored = StoredKey::decode(&value)?;
+            if stored.get_height() > height {
                 updates.push((key.to_vec(), None));
-            } else if let Some((budget, amount)) = record.get_spending() {
+            } else if let Some(record) = stored.into_record()
+                && let Some((budget, amount)) = record.get_spending()
+            {
                 totals.entry(budget).or_default().add_amount(amount, record.height);
             }
         }

@@ -1,19 +1,19 @@
 //! A local index of one lane. The ledger is the record, so the cache may be lost or old.
 //!
 //! Invariant: every key that the lane used through the cursor's height is present, unless the
-//! cursor's `gap` or the horizon says that it may be missing.
+//! cursor's `gap` says that it may be missing, or an earlier release has deleted it. An old key may
+//! be present without its result.
 
 mod cursor;
 mod damage;
+mod dropping;
 
 use std::collections::HashMap;
 use std::collections::hash_map::Entry;
 use std::fs::{File, TryLockError};
 use std::io::{self, Read};
-use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicU64, Ordering};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use fjall::{Database, Keyspace, KeyspaceCreateOptions, PersistMode};
@@ -21,8 +21,7 @@ use silverbrook_types::{Amount, Height, KeyDigest, Operation, encode};
 
 pub(crate) use self::cursor::{Gap, LaneCursor};
 use self::cursor::{Update, encode_cursor_key};
-use super::key::{decode_time_prefix, encode_time_prefix};
-use super::record::DAY_MS;
+use self::dropping::{DropState, StoredKey};
 use super::{Budget, CallRecord, Submission, SubmitterError};
 
 /// The cache has up to four shards per core, and a shard under 1 MB cannot hold the filter blocks
@@ -35,13 +34,6 @@ const MAX_JOURNAL_BYTES: u64 = 64 << 20;
 pub const MAX_CACHED_FILES: usize = 128;
 /// From this many records, one sorted table is cheaper than the journal and the memtable.
 const MIN_INGESTED_RECORDS: usize = 50_000;
-/// Bounds the time for which one batch holds the journal lock, which delays results.
-const MAX_DELETIONS_PER_BATCH: usize = 256;
-/// A timestamped key is examined once, this long after its own time has left the retention. It stays
-/// for good if its use was later still.
-const PRUNING_DELAY_MS: u64 = 3_600_000;
-/// A key that was used this long after its time is probably a hash, and stays for good.
-const MAX_UUID_USE_DELAY_MS: u64 = 30 * DAY_MS;
 
 type Result<T> = std::result::Result<T, SubmitterError>;
 
@@ -49,9 +41,7 @@ pub struct KeyCache {
     database: Database,
     /// One keyspace, so that no flush makes the cursor durable before its keys.
     entries: Keyspace,
-    horizon_ms: AtomicU64,
-    /// No key with an earlier time was deleted.
-    first_deleted_ms: AtomicU64,
+    drop_state: DropState,
     /// Outside the database, whose journal is busy with a height's keys just when its results wait.
     height_file: File,
     /// Exists once a read has found damage.
@@ -63,7 +53,7 @@ pub struct KeyCache {
 /// The first byte of a stored key.
 #[derive(Clone, Copy)]
 enum Table {
-    /// Key digest to [`CallRecord`].
+    /// Key digest to [`StoredKey`].
     Records,
     /// Key digest to [`AcceptedCall`].
     Accepted,
@@ -71,7 +61,7 @@ enum Table {
     Totals,
     /// Sequence number to [`LaneCursor`].
     Cursors,
-    /// `horizon_ms` and, since format version 4, `first_deleted_ms`.
+    /// Until format version 4: the end, and in that version the start, of the times of deleted keys.
     Horizon,
     /// One entry that is written as a table. If a manifest is missing, fjall drops all tables and
     /// still replays the journal.
@@ -80,6 +70,8 @@ enum Table {
     KeylessUses,
     /// Until format version 3: the time of the last entry of `KeylessUses`, once that was complete.
     KeylessHistory,
+    /// The time prefix below which keys were examined for dropping their results.
+    DropCursor,
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -174,36 +166,23 @@ impl KeyCache {
         let cache = Self {
             database,
             entries,
-            horizon_ms: AtomicU64::new(0),
-            first_deleted_ms: AtomicU64::new(0),
+            drop_state: DropState::default(),
             height_file,
             marker_path: marker_path.to_owned(),
             _lock_file: lock_file.try_clone().map_err(fjall::Error::from)?,
         };
         cache.recover_cursor()?;
-        let (horizon_ms, first_deleted_ms) =
-            cache.read_entry(Table::Horizon, &[], decode_extended_value)?.unwrap_or((0, u64::MAX));
-        cache.first_deleted_ms.store(first_deleted_ms, Ordering::SeqCst);
-        cache.horizon_ms.store(horizon_ms, Ordering::SeqCst);
+        cache.load_drop_state()?;
         Ok(cache)
     }
 
+    /// `None` also for a used key whose result is [dropped](Self::is_result_dropped).
     pub(super) fn read_record(&self, key: KeyDigest) -> Result<Option<CallRecord>> {
-        self.read_value(Table::Records, &key.0)
+        Ok(self.read_key(key)?.and_then(StoredKey::into_record))
     }
 
     pub(super) fn read_sum(&self, budget: Budget) -> Result<u64> {
         Ok(self.read_total(budget)?.sum)
-    }
-
-    /// A timestamped key below this time may have been deleted. Call this after the look-up.
-    pub(super) fn get_horizon_ms(&self) -> u64 {
-        self.horizon_ms.load(Ordering::SeqCst)
-    }
-
-    /// The times of the timestamped keys that may have been deleted. Call this after the look-up.
-    pub(super) fn get_deleted_times_ms(&self) -> Range<u64> {
-        self.first_deleted_ms.load(Ordering::SeqCst)..self.get_horizon_ms()
     }
 
     /// Adds `records`, which are in ledger order, and stores `cursor`.
@@ -212,14 +191,10 @@ impl KeyCache {
         records: &[(KeyDigest, CallRecord)],
         cursor: &mut LaneCursor,
     ) -> Result<()> {
-        let deleted_ms = self.get_deleted_times_ms();
-        let retained = select_latest_records(records).into_iter().filter(|(key, record)| {
-            // Pruning never returns to a key below the horizon.
-            !deleted_ms.contains(&decode_time_prefix(&key.0))
-                || record.timestamp_ms >= deleted_ms.end
-        });
-        let updates = retained
-            .map(|(key, record)| (Table::Records.encode_key(&key.0), Some(encode(record))))
+        let updates = (select_latest_records(records).into_iter())
+            .map(|(key, record)| {
+                (Table::Records.encode_key(&key.0), Some(self.encode_record(key, record)))
+            })
             .chain(self.compute_totals(records)?.map(Total::create_update));
         self.write_with_cursor(updates.collect(), cursor)
     }
@@ -291,37 +266,6 @@ impl KeyCache {
         Ok(batch.commit()?)
     }
 
-    /// Deletes one batch of timestamped keys that were created and used before `cutoff_ms`. Returns
-    /// false if it made no progress.
-    pub(super) fn prune_keys(&self, cutoff_ms: u64) -> Result<bool> {
-        let (horizon_ms, end_ms) =
-            (self.get_horizon_ms(), cutoff_ms.saturating_sub(PRUNING_DELAY_MS));
-        // Starting at the horizon skips the tombstones of earlier batches.
-        let [start, end] = [horizon_ms.saturating_sub(1).min(end_ms), end_ms]
-            .map(|time_ms| Table::Records.encode_key(&encode_time_prefix(time_ms)));
-        let mut batch = self.database.batch();
-        for entry in self.entries.range(start..end) {
-            let (key, value) = self.mark_damage(entry.into_inner().map_err(Into::into))?;
-            let time_ms = decode_time_prefix(&key[1..]);
-            self.horizon_ms.fetch_max(time_ms + 1, Ordering::SeqCst);
-            let used_ms = decode_value::<CallRecord>(&value)?.timestamp_ms;
-            if used_ms < cutoff_ms.min(time_ms + MAX_UUID_USE_DELAY_MS) {
-                self.first_deleted_ms.fetch_min(time_ms, Ordering::SeqCst);
-                batch.remove(&self.entries, key);
-            }
-            if batch.len() == MAX_DELETIONS_PER_BATCH {
-                break;
-            }
-        }
-        if batch.is_empty() && self.get_horizon_ms() == horizon_ms {
-            return Ok(false);
-        }
-        let Range { start, end } = self.get_deleted_times_ms();
-        batch.insert(&self.entries, Table::Horizon.encode_key(&[]), encode(&(end, start)));
-        batch.commit()?;
-        Ok(true)
-    }
-
     fn compute_totals(
         &self,
         records: &[(KeyDigest, CallRecord)],
@@ -337,11 +281,15 @@ impl KeyCache {
                 }
             };
             // A record at a counted height is new if it comes from a gap that is being filled.
-            if record.height > *counted_height || self.read_record(*key)?.is_none() {
+            if record.height > *counted_height || self.read_key(*key)?.is_none() {
                 total.add_amount(amount, record.height);
             }
         }
         Ok(totals.into_iter().map(|(budget, (_, total))| (budget, total)))
+    }
+
+    fn read_key(&self, key: KeyDigest) -> Result<Option<StoredKey>> {
+        self.read_entry(Table::Records, &key.0, StoredKey::decode)
     }
 
     fn read_total(&self, budget: Budget) -> Result<Total> {

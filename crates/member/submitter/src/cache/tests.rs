@@ -23,11 +23,9 @@ fn create_record(height: u64, outcome: Outcome) -> CallRecord {
 
 fn count_records(cache: &KeyCache) -> Result<u64> {
     let mut entries = cache.entries.prefix(Table::Records.encode_key(&[]));
-    cache.mark_damage(
-        entries.try_fold(0, |count, entry| {
-            decode_value::<CallRecord>(&entry.value()?).map(|_| count + 1)
-        }),
-    )
+    cache.mark_damage(entries.try_fold(0, |count, entry| {
+        Ok(count + u64::from(StoredKey::decode(&entry.value()?)?.into_record().is_some()))
+    }))
 }
 
 #[test]
@@ -160,7 +158,7 @@ fn lost_write_moves_the_cursor_back_to_before_it() {
 }
 
 #[test]
-fn pruning_keeps_recent_and_opaque_keys_and_stores_the_horizon() {
+fn old_results_are_dropped_and_their_keys_stay() {
     let directory = tempfile::tempdir().unwrap();
     let cache = KeyCache::open(directory.path()).unwrap();
     let create_uuid = |offset_ms| {
@@ -173,17 +171,31 @@ fn pruning_keeps_recent_and_opaque_keys_and_stores_the_horizon() {
     // An old key that was used recently.
     records[0].1.timestamp_ms = u64::MAX;
     cache.append_records(&records, &mut LaneCursor::default()).unwrap();
-    while cache.prune_keys(START_MS + PRUNING_DELAY_MS + 900).unwrap() {}
-    assert!(!cache.prune_keys(START_MS).unwrap(), "the clock went back");
+    while cache.drop_results(START_MS + dropping::DROP_DELAY_MS + 900).unwrap() {}
+    assert!(!cache.drop_results(START_MS).unwrap(), "the clock went back");
 
     drop(cache);
     let cache = KeyCache::open(directory.path()).unwrap();
-    assert_eq!(cache.get_horizon_ms(), START_MS + 900);
-    assert_eq!(cache.get_deleted_times_ms(), START_MS + 1..START_MS + 900);
-    assert_eq!(count_records(&cache).unwrap(), 1101);
+    let compute_digest = |offset_ms| {
+        let uuid = uuid::Builder::from_unix_timestamp_millis(START_MS + offset_ms, &[1; 10]);
+        uuid.into_uuid().to_string().parse::<IdempotencyKey>().unwrap().compute_digest()
+    };
+    let count_dropped =
+        || records.iter().filter(|(key, _)| cache.is_result_dropped(*key).unwrap()).count();
+    assert_eq!((count_records(&cache).unwrap(), count_dropped()), (1101, 899));
+    assert!(!cache.is_result_dropped(compute_digest(5)).unwrap(), "an unused key of the same age");
+    let mut cursor = cache.recover_cursor().unwrap();
+    cache.append_records(&records, &mut cursor).unwrap();
+    assert_eq!((count_records(&cache).unwrap(), count_dropped()), (1101, 899));
+    assert_eq!(cache.delete_records_above(Height(0), &mut cursor).unwrap(), 2000);
+    assert_eq!(count_dropped(), 0);
 
-    // Earlier builds stored only the horizon.
-    cache.entries.insert(Table::Horizon.encode_key(&[]), encode(&START_MS)).unwrap();
+    // Format version 3 stored only the end of the times that it had deleted.
+    cache.entries.insert(Table::Horizon.encode_key(&[]), encode(&(START_MS + 6))).unwrap();
     drop(cache);
-    assert_eq!(KeyCache::open(directory.path()).unwrap().get_deleted_times_ms(), 0..START_MS);
+    let cache = KeyCache::open(directory.path()).unwrap();
+    let is_dropped = |offset_ms| cache.is_result_dropped(compute_digest(offset_ms)).unwrap();
+    assert_eq!([is_dropped(5), is_dropped(6)], [true, false]);
+    cache.mark_keys_restored().unwrap();
+    assert!(!is_dropped(5));
 }

@@ -56,7 +56,7 @@ pub async fn submit_key(submitter: &Submitter, key: &str) -> Resolution {
     submitter.wait_for_resolution(&queue_key(submitter, key), TIMEOUT).await.unwrap()
 }
 
-fn create_uuid(time_ms: u64) -> String {
+pub(super) fn create_uuid(time_ms: u64) -> String {
     uuid::Builder::from_unix_timestamp_millis(time_ms, &[0; 10]).into_uuid().to_string()
 }
 
@@ -112,7 +112,7 @@ async fn conflicting_call_on_a_lagging_cache_does_not_hide_the_first_result() {
 }
 
 #[tokio::test]
-async fn only_keys_that_may_be_in_pruned_history_are_refused_until_it_is_restored() {
+async fn unknown_keys_are_refused_until_pruned_history_is_restored() {
     let (ledger, ..) = start_ledger([Honest; 4]).await;
     let [own, other] = [(); 2].map(|()| tempdir().unwrap());
     let submitter = start_submitter(&ledger, own.path(), false);
@@ -136,7 +136,8 @@ async fn only_keys_that_may_be_in_pruned_history_are_refused_until_it_is_restore
         assert_eq!(submit_key(&submitter, "in-flight").await, Resolution::Pruned);
         assert_eq!(submit_key(&submitter, &old_uuid).await, Resolution::Pruned);
         assert_ne!(submit_key(&submitter, "new").await == Resolution::Pruned, ignores_pruned_keys);
-        submit_key(&submitter, &create_uuid(pruned_before_ms + 2_000)).await;
+        let later = submit_key(&submitter, &create_uuid(pruned_before_ms + 2_000)).await;
+        assert_ne!(later == Resolution::Pruned, ignores_pruned_keys);
         stop_submitter(submitter, own.path()).await;
     }
 
@@ -185,12 +186,13 @@ async fn hash_that_reads_as_an_old_uuid_is_paid() {
     assert!(submitter.find_call(&hash.parse().unwrap(), TIMEOUT).await.unwrap().is_none());
     let expected = submit_key(&submitter, hash).await;
     assert!(matches!(expected, Resolution::Saved(_)), "{expected:?}");
-    assert_eq!(submit_key(&submitter, &create_uuid(0x0190_c5d4_1b2e)).await, Resolution::Pruned);
+    let old_uuid = submit_key(&submitter, &create_uuid(0x0190_c5d4_1b2e)).await;
+    assert!(matches!(old_uuid, Resolution::Saved(_)), "{old_uuid:?}");
     assert_eq!(submit_key(&start_submitter(&ledger, second.path(), false), hash).await, expected);
     ledger.records.lock().pruned_before_ms = get_unix_time_ms() + 1;
     let rebuilt = start_submitter(&ledger, third.path(), true);
     assert_eq!(submit_key(&rebuilt, hash).await, Resolution::Pruned);
-    assert_eq!(ledger.records.lock().executed.len(), 1);
+    assert_eq!(ledger.records.lock().executed.len(), 2);
 }
 
 #[tokio::test]
@@ -256,7 +258,7 @@ async fn limit_is_not_summed_over_pruned_history_and_is_exact_once_that_is_resto
     ledger.records.lock().pruned_before_ms = get_unix_time_ms() + 1;
 
     let (rebuilt, key) =
-        (start_submitter(&ledger, second.path(), false), create_uuid(get_unix_time_ms() + 5_000));
+        (start_submitter(&ledger, second.path(), true), create_uuid(get_unix_time_ms() + 5_000));
     let handle = queue_limited_call(&rebuilt, &key, 500).unwrap();
     assert_eq!(rebuilt.wait_for_resolution(&handle, TIMEOUT).await, Some(Resolution::Expired));
     assert!(matches!(queue_limited_call(&rebuilt, &key, 500), Err(SubmitterError::PrunedBudget)));

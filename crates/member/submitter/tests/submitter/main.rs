@@ -2,5 +2,5 @@
 
 mod calls;
 mod delays;
-mod known_failures;
 mod refusals;
+mod retention;

@@ -265,9 +265,10 @@ impl SubmissionArguments {
                 ))
             }
             Some(Resolution::Pruned) => CallEnd::Unknown(
-                "nothing was sent, because --key may have been paid before the key retention, in \
-                 history that the validators have pruned, or by release 1. Check a statement or an \
-                 archive, and if it is unpaid, give a new UUIDv7 as --key"
+                "nothing was sent, because --key may have been paid: before the key retention, by release \
+                 1, or in history that no reachable validator has. Start the member's validator, or run \
+                 `history refill` on a wiped one, and repeat the command. If this persists, check the \
+                 feed before you give a new UUIDv7 as --key"
                     .to_owned(),
             ),
             Some(Resolution::LimitExceeded { .. }) => unreachable!("the submission has no limit"),

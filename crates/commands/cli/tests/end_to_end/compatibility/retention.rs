@@ -160,19 +160,22 @@ fn reads_after_pruning_start_at_the_first_kept_height_and_say_so() {
 #[test]
 fn gateway_compares_a_run_with_the_retained_history() {
     let (_machine, Fixtures { workspace, .. }) = (lock_machine(), Fixtures::copy());
-    let _devnet = start_pruned_devnet(&workspace, "").0;
+    let devnet = start_pruned_devnet(&workspace, "").0;
     fs::remove_dir_all(workspace.get_path("data")).unwrap();
     let (_process, caller) = start_gateway(&workspace, CREATE);
     caller.wait_until_ready();
+    let search = caller.get_json("/v1/feed?reference=RECENT");
+    assert_eq!(search["entries"], serde_json::json!([]), "the own log is incomplete: {search}");
+    devnet.kill_validators(&[0]);
     wait_until("a search finds the history pruned", || {
         caller.get_json("/v1/feed?reference=RECENT")["code"] == "history_pruned"
     });
     let refusal = caller.get_json("/v1/accounts/0/statement?format=csv");
     assert!(refusal["first_height"].is_u64(), "{refusal}");
-    let file = "from,to,amount,reference\n0,1,5,RECENT\n";
+    let file = "from,to,amount,reference\n0,1,6,RECENT\n";
     let [first, second] = [Uuid::now_v7(), Uuid::now_v7()].map(|key| key.to_string());
     expect_refusal(&caller, &first, "", file, ["invalid_request", "give ignore_pruned=true"]);
-    assert_eq!(post_run(&caller, &first, "ignore_pruned=true", file).paid_amount, 5);
+    assert_eq!(post_run(&caller, &first, "ignore_pruned=true", file).paid_amount, 6);
     for query in ["", "ignore_pruned=true"] {
         expect_refusal(
             &caller,
@@ -187,8 +190,9 @@ fn gateway_compares_a_run_with_the_retained_history() {
 #[test]
 fn concurrent_keys_wait_for_the_cache_that_has_the_pruned_keys() {
     let (_machine, Fixtures { workspace, .. }) = (lock_machine(), Fixtures::copy_version(3));
-    let _devnet = start_pruned_devnet(&workspace, " --key first").0;
-    wait_for_pruned_feed(&workspace);
+    let devnet = start_pruned_devnet(&workspace, " --key first").0;
+    wait_for_pruned_history(&workspace);
+    devnet.kill_validators(&[0]);
     let commands = [1, 2, 3, 4].map(|index| format!("{TRANSFER} --key new-{index}"));
     for mut process in commands.map(|command| workspace.start_command(&command)) {
         assert_eq!(process.expect_json(0)["saved_earlier"], false);
@@ -196,23 +200,74 @@ fn concurrent_keys_wait_for_the_cache_that_has_the_pruned_keys() {
 }
 
 #[test]
-fn file_of_a_pruned_run_is_finished_by_a_host_that_read_it_and_refused_by_another() {
+fn file_of_a_pruned_run_is_finished_by_a_new_host_and_refused_while_its_validator_is_down() {
     let (_machine, Fixtures { workspace, .. }) = (lock_machine(), Fixtures::copy_version(2));
-    let _devnet = start_pruned_devnet(&workspace, "").0;
-    let [index, copy] = ["net/payment-index", "index-copy"].map(|name| workspace.get_path(name));
-    fs::rename(&index, &copy).unwrap();
+    let mut devnet = start_pruned_devnet(&workspace, "").0;
+    wait_for_pruned_history(&workspace);
+    let delete_index = || fs::remove_dir_all(workspace.get_path("net/payment-index")).unwrap();
+    delete_index();
+    devnet.kill_validators(&[0]);
     wait_until("a new host finds the run pruned", || {
         let output = workspace.run_command(HALF_PAID_SUBMIT);
         assert_eq!(output.code, 2, "{}", output.stderr);
-        fs::remove_dir_all(&index).unwrap();
+        delete_index();
         output.stderr.contains("pruned")
     });
     let transfer = "transfer --cluster net --from 0 --to 1 --amount 6 --reference UNCHECKED";
-    workspace.expect_error(2, transfer, "pruned");
-    fs::remove_dir_all(&index).unwrap();
-    fs::rename(&copy, &index).unwrap();
+    assert_ne!(workspace.run_command(transfer).code, 0);
+    _ = fs::remove_dir_all(workspace.get_path("net/payment-index"));
+    devnet.restart_validator(&workspace, 0);
+    workspace.expect_json(0, "balance --cluster net --validator 0 --account 0 --timeout 300");
     let flags = workspace.expect_advice(HALF_PAID_SUBMIT, "retry");
     assert_eq!(workspace.expect_json(0, &format!("{HALF_PAID_SUBMIT} {flags}"))["paid_now"], 6);
+}
+
+#[test]
+fn new_host_lists_pruned_runs_and_pays_for_any_member() {
+    let (_machine, Fixtures { workspace, .. }) = (lock_machine(), Fixtures::copy_version(3));
+    let _devnet = start_pruned_devnet(&workspace, " --key first").0;
+    wait_for_pruned_history(&workspace);
+    let list_runs = || workspace.run_command("runs --cluster net --member 0 --timeout 300").stdout;
+    let expected = list_runs();
+    assert!(
+        expected.contains("\"name\"") && !expected.contains("incomplete_until\":\""),
+        "{expected}"
+    );
+    for name in ["net/payment-index", "net/key-cache"] {
+        fs::remove_dir_all(workspace.get_path(name)).unwrap();
+    }
+    assert_eq!(list_runs(), expected);
+    assert_eq!(workspace.expect_json(0, &format!("{TRANSFER} --key first"))["saved_earlier"], true);
+    // Member 1 has received transfers in the pruned history.
+    workspace.write_file("first-run.csv", "from,to,amount,reference\n1,0,17,FIRST-RUN\n");
+    let submit = "submit --cluster net --transfers first-run.csv --timeout 300";
+    assert_eq!(workspace.expect_json(0, submit)["paid_now"], 1);
+}
+
+#[test]
+fn wiped_own_validator_refuses_unknown_keys_until_it_is_refilled() {
+    let (_machine, Fixtures { workspace, .. }) = (lock_machine(), Fixtures::copy_version(3));
+    let mut devnet = start_pruned_devnet(&workspace, " --key first").0;
+    // A peer that kept running would still serve the pruned batches from its memory.
+    devnet.kill_validators(&[0, 1, 2, 3]);
+    (1..4).for_each(|index| devnet.restart_validator(&workspace, index));
+    let config_path = "net/validator-0/node.toml";
+    let config = workspace.read_file(config_path).replace("max_history_days", "#");
+    workspace.write_file(config_path, config.replace("archive_dir", "#"));
+    for name in ["net/validator-0/data", "net/key-cache"] {
+        fs::remove_dir_all(workspace.get_path(name)).unwrap();
+    }
+    let validator = devnet.start_validator(&workspace, 0, &[]);
+    wait_until("backfill has finished", || validator.read_log().contains("backfill finished"));
+
+    let transfer = format!("{TRANSFER} --repeat --key {}", Uuid::now_v7());
+    let output = workspace.run_command(&transfer);
+    let text = output.stdout + &output.stderr;
+    assert!(output.code == 1 && text.contains("history refill"), "{text}");
+    let refill =
+        format!("history refill --config {config_path} --archive net/validator-1/archives");
+    assert!(workspace.expect_json(0, &refill)["refilled_heights"].as_u64() > Some(0));
+    assert_eq!(workspace.expect_json(0, &transfer)["saved_earlier"], false);
 }
 
 /// Release 1 has paid these transfers, and this gateway's database lacks their request.
@@ -220,7 +275,7 @@ fn file_of_a_pruned_run_is_finished_by_a_host_that_read_it_and_refused_by_anothe
 fn old_uuid_of_a_pruned_payment_of_release_1_is_refused_in_each_format() {
     let (_machine, Fixtures { workspace, expected, .. }) = (lock_machine(), Fixtures::copy());
     let _devnet = start_pruned_devnet(&workspace, "").0;
-    wait_for_pruned_feed(&workspace);
+    wait_for_pruned_history(&workspace);
     let (_process, caller) =
         start_gateway(&workspace, &format!("{RESTART} --key-retention-days 1"));
     let transfer = serde_json::json!({ "from": 0, "to": 2, "amount": "3", "reference": "7001" });
@@ -234,13 +289,12 @@ fn old_uuid_of_a_pruned_payment_of_release_1_is_refused_in_each_format() {
     }
 }
 
-// Known failure: the preview stored a gap from before the ledger's launch, and the pruned lane cannot close it.
+/// The preview stored a gap from before the ledger's launch, which the own log closes.
 #[test]
-#[should_panic(expected = "history_pruned")]
 fn gateway_of_the_preview_pays_new_keys_after_its_ledger_is_pruned() {
     let (_machine, Fixtures { workspace, .. }) = (lock_machine(), Fixtures::copy_version(2));
     let _devnet = start_pruned_devnet(&workspace, "").0;
-    wait_for_pruned_feed(&workspace);
+    wait_for_pruned_history(&workspace);
     let (_process, caller) = start_gateway(&workspace, RESTART);
     let body = serde_json::json!({ "transfers": [{ "from": 0, "to": 1, "amount": "9" }] });
     let result = caller.post_json("/v1/transfers", "invoice-5", body);
@@ -257,7 +311,7 @@ fn restart_that_discards_a_seal_keeps_the_pruned_payments_of_a_host() {
     workspace.expect_json(0, &pay_key("first"));
     drop(devnet);
     let (devnet, second) = start_pruned_devnet(workspace, " --key second --reference second");
-    wait_for_pruned_feed(workspace);
+    wait_for_pruned_history(workspace);
     create_backup(workspace, "last-backup", &second["height"]);
     rotate_key(workspace, 2, "transfer");
     workspace.expect_json(0, &pay_key("discarded"));
@@ -290,7 +344,7 @@ fn key_that_a_second_restart_restores_is_not_paid_again() {
     workspace.expect_json(0, &pay_key("first"));
     drop(devnet);
     let (devnet, second) = start_pruned_devnet(workspace, " --key second --repeat");
-    wait_for_pruned_feed(workspace);
+    wait_for_pruned_history(workspace);
     create_backup(workspace, "older-backup", &second["height"]);
     workspace.expect_json(0, &pay_key("restored"));
     create_backup(workspace, "newer-backup", &pay_as_other_member(10));
@@ -333,10 +387,10 @@ fn restart_from_backup(fixtures: &Fixtures, backup: &str) {
     }
 }
 
-fn wait_for_pruned_feed(workspace: &Workspace) {
+fn wait_for_pruned_history(workspace: &Workspace) {
     wait_until("the history is pruned", || {
         workspace
-            .run_command("feed --cluster net --member 0 --cursor 1-0")
+            .run_command("statement --cluster net --account 0 --from-height 1")
             .stderr
             .contains("pruned")
     });
