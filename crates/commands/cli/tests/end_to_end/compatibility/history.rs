@@ -142,7 +142,7 @@ fn ledger_is_restarted_below_a_lost_batch_that_the_aggregate_cannot_pass() {
     let _validators = [0, 1, 2, 3].map(|index| devnet.start_validator(&workspace, index, &[]));
     let options = format!("--genesis-root {genesis_root} --url {}", devnet.get_field(1, "api_url"));
     workspace.expect_json(0, &format!("audit {options} --min-height 2 --timeout 300"));
-    workspace.expect_json(0, &format!("{transfer} --key restarted"));
+    workspace.expect_json(0, &format!("{transfer} --key restarted --reference RESTARTED"));
 }
 
 #[test]
