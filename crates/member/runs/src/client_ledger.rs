@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use futures_util::future::try_join_all;
-use silverbrook_api::{Cursor, FeedQuery, Problem, TransferFields, TransferRecord};
+use silverbrook_api::{
+    Cursor, FeedQuery, PaymentMatches, PaymentSearch, Problem, TransferFields, TransferRecord,
+};
 use silverbrook_client::{
     Client, ClientError, EpochId, HistoryReader, LaneReader, RequestSigner, VerifiedPage,
 };
@@ -17,6 +19,9 @@ use crate::{Ledger, LedgerTime, Page};
 
 /// Up to this many accounts are read one by one instead of with the whole table.
 const MAX_SINGLE_READS: usize = 256;
+
+/// After this long without an answer from the member's validator, the feed is read instead.
+const SEARCH_TIMEOUT: Duration = Duration::from_secs(3);
 
 pub struct ClientLedger {
     client: Client,
@@ -131,6 +136,10 @@ impl Ledger for ClientLedger {
             return self.read_release_1_feed(after, page.first_lane_height.previous()).await;
         }
         Ok(page)
+    }
+
+    async fn find_payments(&self, search: &PaymentSearch) -> Result<PaymentMatches, ClientError> {
+        self.client.find_payments(self.member(), search, SEARCH_TIMEOUT.min(self.timeout)).await
     }
 
     async fn read_accounts(&self, ids: &[AccountId]) -> Result<Vec<Option<Account>>, ClientError> {

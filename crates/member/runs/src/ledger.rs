@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use silverbrook_api::{PaymentMatches, PaymentSearch};
 use silverbrook_client::{ClientError, EpochId};
 use silverbrook_types::{
     Account, AccountId, Call, FeedTransfer, Height, KeyedRequest, Lane, LaneLink, MemberIndex,
@@ -110,6 +111,9 @@ pub trait Ledger {
         after: Height,
         limit: Option<usize>,
     ) -> Result<Page<FeedTransfer>, ClientError>;
+
+    /// Asks the member's own validator, which is trusted for this.
+    async fn find_payments(&self, search: &PaymentSearch) -> Result<PaymentMatches, ClientError>;
 
     /// Returns `None` for an account that does not exist.
     async fn read_accounts(&self, ids: &[AccountId]) -> Result<Vec<Option<Account>>, ClientError>;

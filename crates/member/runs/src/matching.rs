@@ -56,7 +56,7 @@ pub(crate) struct Match {
 pub(crate) struct Query {
     pub fingerprint: Fingerprint,
     pub rule: Rule,
-    class: Class,
+    pub class: Class,
     /// The user has already decided about the payments through this height.
     after: Height,
 }

@@ -1,21 +1,24 @@
 //! The payments that programs have made without a check, as through `/v1/transfers`. There may be any
-//! number of them, so no host stores them. A check reads those that may match its file.
+//! number of them, so no host stores them. A check asks the member's validator for those that may match
+//! its file, or else reads the verified feed.
 
 use std::cell::OnceCell;
-use std::collections::{BTreeSet, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::rc::Rc;
 use std::time::Duration;
 
-use silverbrook_types::{Height, RequestId, Transfer};
+use itertools::Itertools;
+use silverbrook_api::{MAX_MATCHES_PER_QUERY, MAX_PAYMENT_QUERIES, PaymentQuery, PaymentSearch};
+use silverbrook_types::{Height, Reference, RequestId, Transfer};
 
 use crate::error::Result;
 use crate::fingerprint::Fingerprint;
-use crate::matching::{TransferSet, iterate_queries};
+use crate::matching::{Class, TransferSet, iterate_queries};
 use crate::record::{SavedTransfer, Source};
 use crate::{Index, Ledger, LedgerTime, PaymentFile};
 
 /// Of the payments with one fingerprint and class, the newest are kept.
-const MAX_KEPT_PAYMENTS: usize = 16;
+const MAX_KEPT_PAYMENTS: usize = MAX_MATCHES_PER_QUERY;
 
 pub(crate) struct ProgramPayments<'a> {
     file: &'a PaymentFile,
@@ -64,7 +67,82 @@ impl<'a> ProgramPayments<'a> {
         index: &Index,
         end: Height,
     ) -> Result<bool> {
-        let mut after = self.height.max(index.read_progress()?.program_height);
+        let after = self.height.max(index.read_progress()?.program_height);
+        if after >= end {
+            return Ok(false);
+        }
+        // For a large file, a few new heights take fewer calls than its queries.
+        let is_feed_shorter = end.0 - after.0 < (self.file.rows.len() / MAX_PAYMENT_QUERIES) as u64;
+        let found = match is_feed_shorter {
+            true => None,
+            false => self.search_validator(ledger, index, after, end).await?,
+        };
+        let has_changed = match found {
+            Some(found) => {
+                found.into_iter().filter(|it| self.insert_payment(it.clone())).count() > 0
+            }
+            None => self.search_feed(ledger, index, after, end).await?,
+        };
+        self.height = end;
+        Ok(has_changed)
+    }
+
+    /// `None` if the member's validator gives no complete answer.
+    async fn search_validator(
+        &self,
+        ledger: &impl Ledger,
+        index: &Index,
+        after: Height,
+        end: Height,
+    ) -> Result<Option<Vec<SavedTransfer>>> {
+        let rows = &self.file.rows;
+        let credits = rows.iter().map(|row| (row.transfer.to, row.transfer.amount)).unique();
+        let by_amount =
+            credits.map(|(to, amount)| PaymentQuery::Amount { to, amount, since_ms: 0 });
+        let references = rows.iter().filter(|row| row.reference != Reference::default());
+        let by_reference = (references.map(|row| (row.transfer.to, &row.reference)).unique()).map(
+            |(to, reference)| PaymentQuery::Reference { to, reference: reference.to_string() },
+        );
+        let queries = by_amount.chain(by_reference).collect();
+        let answer = ledger.find_payments(&PaymentSearch { after, min_height: end, queries }).await;
+        let Some(answer) = answer.ok().filter(|it| it.gap.is_none_or(|gap| gap.0 <= after)) else {
+            return Ok(None);
+        };
+        // The count of each fingerprint and class, and whether one of those payments is kept.
+        let (mut found, mut counts) = (Vec::new(), HashMap::<_, (usize, bool)>::new());
+        for payment in answer.matches {
+            let time = LedgerTime { height: payment.height, timestamp_ms: payment.timestamp_ms };
+            let source = if payment.has_key { Source::Program } else { Source::KeylessProgram };
+            let saved = SavedTransfer::new(time, payment.transfer, source);
+            let is_kept = time.height <= end
+                && (self.is_visible)(&saved.transfer)
+                && index.find_transfer(saved.get_position())?.is_none();
+            for fingerprint in saved.list_fingerprints() {
+                let (count, has_kept) = counts.entry((fingerprint, saved.get_class())).or_default();
+                (*count, *has_kept) = (*count + 1, *has_kept || is_kept);
+            }
+            found.extend(is_kept.then_some(saved));
+        }
+        // A full answer without a kept payment may hide an older one.
+        counts.retain(|_, &mut (count, has_kept)| count >= MAX_MATCHES_PER_QUERY && !has_kept);
+        let mut queries = self.file.payments.iter().flat_map(|it| iterate_queries(self.file, it));
+        let is_truncated = !counts.is_empty()
+            && queries.any(|(query, _)| {
+                let mut classes =
+                    Class::ALL.into_iter().filter(|&it| query.class.is_compared(it, query.rule));
+                classes.any(|class| counts.contains_key(&(query.fingerprint, class)))
+            });
+        Ok((!is_truncated).then_some(found))
+    }
+
+    /// Returns whether it found a payment or a gap.
+    async fn search_feed(
+        &mut self,
+        ledger: &impl Ledger,
+        index: &Index,
+        mut after: Height,
+        end: Height,
+    ) -> Result<bool> {
         let (mut keyed, mut has_changed) = (KeyedRequests::default(), false);
         while after < end {
             let page = ledger.read_feed(after, None).await?;
@@ -89,7 +167,6 @@ impl<'a> ProgramPayments<'a> {
                 }
             }
         }
-        self.height = self.height.max(end);
         Ok(has_changed)
     }
 

@@ -37,7 +37,7 @@ impl Host {
             name: file.select_run(command.split(' ').next().unwrap().parse().ok())?,
             is_repeat: command.contains("--repeat"),
             skips_paid: command.contains("--skip-paid"),
-            earliest_payment_ms: if command.contains("--ignore-pruned") { u64::MAX } else { 0 },
+            earliest_payment_ms: 0,
         };
         let options = RunOptions {
             intent,

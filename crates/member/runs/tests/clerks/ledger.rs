@@ -9,6 +9,9 @@ use std::time::Duration;
 use itertools::Itertools;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
+use silverbrook_api::{
+    MAX_MATCHES_PER_QUERY, PaymentMatch, PaymentMatches, PaymentQuery, PaymentSearch,
+};
 use silverbrook_client::{ClientError, DEFAULT_EXPIRY, EpochId};
 use silverbrook_executor::compute_outcomes;
 use silverbrook_mempool::KeyWindow;
@@ -48,6 +51,8 @@ struct LedgerState {
     restart_height: Option<Height>,
     /// With the time of arrival.
     mempool: Vec<(Instant, Request)>,
+    /// It answers searches, also of pruned heights.
+    has_own_validator: bool,
     stall_end: Instant,
     next_delay: Option<Duration>,
     /// Added to the delay of each request of a run.
@@ -79,6 +84,7 @@ impl MockLedger {
             pruned_height: Height(0),
             restart_height: None,
             mempool: Vec::new(),
+            has_own_validator: seed.is_multiple_of(2),
             stall_end: Instant::now(),
             next_delay: None,
             run_delay: Duration::ZERO,
@@ -270,6 +276,48 @@ impl Ledger for MockLedger {
         }
         page.gap.take_if(|_| state.bug == Some(PlantedBug::IgnoresFeedPruning));
         Ok(page)
+    }
+
+    async fn find_payments(&self, search: &PaymentSearch) -> Result<PaymentMatches, ClientError> {
+        self.delay_response().await;
+        let state = self.state.borrow();
+        if !state.has_own_validator || state.bug == Some(PlantedBug::IgnoresPrograms) {
+            return Err(ClientError::Timeout { timeout: Duration::ZERO, last_error: None });
+        }
+        let [keyed, rows] = [&state.keys, &state.lane].map(|lane| {
+            lane.iter().flat_map(|link| &link.entries).map(|request| request.id).counts()
+        });
+        let mut payments = Vec::new();
+        for link in state.feed.iter().filter(|link| link.height > search.after) {
+            let entries = link
+                .entries
+                .iter()
+                .filter(|it| it.outcome.is_payment() && !rows.contains_key(&it.request.id));
+            payments.extend(entries.map(|entry| PaymentMatch {
+                height: link.height,
+                timestamp_ms: link.timestamp_ms,
+                has_key: keyed.contains_key(&entry.request.id),
+                transfer: entry.clone(),
+            }));
+        }
+        let list_newest = |(query, has_key): (&PaymentQuery, bool)| {
+            let is_match = |PaymentMatch { transfer: entry, .. }: &&PaymentMatch| match query {
+                PaymentQuery::Reference { to, reference } => {
+                    let actual =
+                        Reference::new(entry.transfer.reference, entry.text_reference.as_ref());
+                    entry.transfer.to == *to && actual.to_string() == *reference
+                }
+                PaymentQuery::Amount { to, amount, .. } => {
+                    (entry.transfer.to, entry.transfer.amount) == (*to, *amount)
+                        && (!has_key || entry.text_reference.is_some())
+                }
+            };
+            let matches = payments.iter().rev().filter(|it| it.has_key == has_key).filter(is_match);
+            matches.take(MAX_MATCHES_PER_QUERY).cloned().collect_vec()
+        };
+        let matches = search.queries.iter().cartesian_product([false, true]).flat_map(list_newest);
+        let matches = matches.sorted_by_key(|it| (it.height, it.transfer.index)).dedup().collect();
+        Ok(PaymentMatches { height: state.get_height(), gap: None, matches })
     }
 
     async fn read_accounts(&self, ids: &[AccountId]) -> Result<Vec<Option<Account>>, ClientError> {

@@ -132,3 +132,14 @@ async fn index_does_not_grow_with_the_payments_of_programs() {
     host.expect_rows("b", "0,4,2,Meter 17", MATCH).await;
     assert_eq!(path.metadata().unwrap().len(), size);
 }
+
+#[tokio::test(start_paused = true)]
+async fn many_checked_payments_hide_no_older_payment_of_a_program() {
+    let host = Host::new();
+    host.pay_with_key(3, 5, "Rent");
+    for number in 0..20 {
+        let text = format_file(&format!("1,3,5,Rent,rent_{number}"));
+        assert!(host.post_file(&text, &|transfer| transfer.from.0 == 1).await);
+    }
+    host.expect_rows("a", "0,3,5,Rent,rent_20", Err("a gateway or another program")).await;
+}

@@ -175,13 +175,13 @@ async fn restart_of_the_ledger_rewinds_the_index_and_keeps_its_pruned_payments()
     host.ledger.prune_history(DAY);
     let height = other.index.synchronize_payments(&host.ledger).await.unwrap().height;
     (0..100).for_each(|_| host.pay_with_key(8, 1, ""));
-    host.expect_rows("lost --ignore-pruned", "0,3,7,INV-3", Ok(1)).await;
+    host.expect_rows("lost", "0,3,7,INV-3", Ok(1)).await;
     host.ledger.restart_at(height);
-    other.expect_rows("rent --ignore-pruned", "0,3,8,INV-4", Ok(1)).await;
+    other.expect_rows("rent", "0,3,8,INV-4", Ok(1)).await;
     (0..200).for_each(|_| host.pay_with_key(8, 1, ""));
 
     host.expect_rows("rent", "0,3,8,INV-4", Ok(0)).await;
-    host.expect_rows("lost --ignore-pruned", "0,3,7,INV-3", Ok(1)).await;
+    host.expect_rows("lost", "0,3,7,INV-3", Ok(1)).await;
     host.expect_rows("old", "0,3,5,INV-1", Ok(0)).await;
 }
 

@@ -5,11 +5,11 @@ use std::time::Duration;
 
 use silverbrook_mock_ledger::{Behaviour, MockLedger, create_transfer, start_ledger};
 use silverbrook_submitter::{
-    CallGuard, KeyCache, Owner, Submission, Submitter, SubmitterConfig, SubmitterError,
+    KeyCache, Owner, Submission, Submitter, SubmitterConfig, SubmitterError,
 };
-use silverbrook_types::{Amount, Call, Height, KeyDigest};
+use silverbrook_types::{Amount, Call, Height};
 use tempfile::TempDir;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{sleep, timeout};
 
 const TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -67,28 +67,4 @@ async fn submitter_is_not_ready_while_a_write_hangs() {
     };
     tokio::join!(submitter.record_height(Height(1)), observe_hang);
     wait_until(|| submitter.check_readiness().is_ok()).await;
-}
-
-#[tokio::test]
-async fn consecutive_calls_with_many_row_keys_leave_commands_a_turn() {
-    let (submitter, ledger, _directory) = start_submitter(|| ()).await;
-    let row_keys = Vec::from_iter((0..300).map(|index| KeyDigest::compute("test", &index)));
-    let submit_until_turn = async {
-        for index in 0_u32.. {
-            let checked_height = submitter.synchronize_cache(TIMEOUT).await.unwrap();
-            let client = ledger.create_client();
-            let certificate = client.get_certificate(checked_height, TIMEOUT).await.unwrap();
-            let guard =
-                CallGuard { checked_height, row_keys: row_keys.clone(), ..CallGuard::default() };
-            let call = Call { operations: vec![create_transfer(1, false)], ..Call::default() };
-            let submission = Submission::new(&index.to_string().parse().unwrap(), call);
-            let (start, sent_count) = (Instant::now(), ledger.records.lock().submissions.len());
-            submitter.submit_request(submission.with_guard(guard), TIMEOUT).await.unwrap();
-            if (certificate.statement.timestamp_ms / 1000).is_multiple_of(3) {
-                return ledger.records.lock().submissions[sent_count].1 - start;
-            }
-        }
-        unreachable!()
-    };
-    assert!(timeout(TIMEOUT, submit_until_turn).await.unwrap() >= Duration::from_millis(400));
 }

@@ -17,7 +17,7 @@ use tokio::time::{sleep, timeout};
 use super::binary::{get_last_line, parse_result, read_csv, send_signal};
 use super::client_directory::{ClientDirectory, PROFILE_OPTION};
 use super::record::{Call, Interface, OVERDRAFT, Payment, Response, SavedTransfer, Transfer};
-use super::{POLL_INTERVAL, Rng, Run};
+use super::{AMOUNT_BOUND, POLL_INTERVAL, Rng, Run};
 use crate::requests::draw_skewed_index;
 
 /// More than two requests.
@@ -94,6 +94,9 @@ impl<'a> CommandUser<'a> {
                 }
             }
             Scenario::UnkeyedTransfer => {
+                // Without a key, it would match any row with its payee and amount.
+                let amount = Amount(transfer.amount.0 + AMOUNT_BOUND);
+                let transfer = Transfer { amount, ..transfer };
                 let indices = [self.add_payment(Interface::Transfer, None, transfer)];
                 if !self.run_command(Interface::Transfer, &indices, "", true).await?[0].is_final() {
                     self.pay_until_final(Interface::Transfer, &indices, "").await?;
@@ -249,8 +252,12 @@ impl<'a> CommandUser<'a> {
     fn write_file(&self, indices: &[usize]) -> anyhow::Result<String> {
         let name = format!("payments-{}.csv", self.file_count);
         let file = std::fs::File::create(self.directory.path.join(&name))?;
-        let rows = indices.iter().map(|&index| self.get_transfer(index));
-        write_rows(file, &["from", "to", "amount", "reference"], rows)?;
+        // Payees and amounts recur, so only strict ids tell the rows of two files apart.
+        let rows = indices.iter().map(|&index| {
+            let Transfer { from, to, amount, reference } = self.get_transfer(index);
+            (from, to, amount, reference, format!("row_{index}"))
+        });
+        write_rows(file, &["from", "to", "amount", "reference", "id"], rows)?;
         Ok(name)
     }
 

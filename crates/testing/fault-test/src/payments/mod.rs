@@ -53,6 +53,8 @@ use crate::requests::draw_skewed_index;
 const ACCOUNTS_PER_MEMBER: u32 = 100;
 const DAY_MS: u64 = 86_400_000;
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
+/// Every drawn amount is below this.
+const AMOUNT_BOUND: u64 = 100;
 
 type Rng = Xoshiro256PlusPlus;
 
@@ -316,7 +318,7 @@ impl Run {
         let rank = draw_skewed_index(rng, ACCOUNTS_PER_MEMBER as usize);
         let from = AccountId((rank * self.manifest.validators.len() + member.as_usize()) as u32);
         let to = std::iter::repeat_with(|| self.draw_account(rng)).find(|&to| to != from);
-        let (amount, reference) = (Amount(rng.random_range(1..100)), Amount(rng.random()));
+        let (amount, reference) = (Amount(rng.random_range(1..AMOUNT_BOUND)), Amount(rng.random()));
         Transfer { from, to: to.expect("the iterator is infinite"), amount, reference }
     }
 }

@@ -225,8 +225,9 @@ fn ledger_resumes_with_its_history_and_repeats_no_payment() {
         read_positions(workspace, "receipts.csv")
     );
     workspace.write_file("payments.csv", "from,to,amount,reference\n0,2,10,1\n");
-    let flags = workspace.expect_advice(SUBMIT, "as paid");
-    assert_eq!(workspace.expect_json(0, &format!("{SUBMIT} {flags}"))["saved_earlier"], 1);
+    let flags = workspace.expect_advice(SUBMIT, "pay the others");
+    let statuses = workspace.expect_json(1, &format!("{SUBMIT} {flags}"))["statuses"].take();
+    assert_eq!(statuses, serde_json::json!({ "possible_duplicate": 1 }));
     fs::remove_file(workspace.get_path("payments.csv.journal/request-000000")).unwrap();
     workspace.expect_error(1, SUBMIT, "request-000000 is missing");
     let (gateway, caller) = start_gateway(workspace, RESTART);
