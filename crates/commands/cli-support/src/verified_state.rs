@@ -163,7 +163,8 @@ fn select_writable_paths(client: &Client, directory: &Path) -> io::Result<[PathB
     }
     let profile_digest =
         Digest::compute("profile", &directory.canonicalize()?.as_os_str().as_encoded_bytes());
-    let state_directory = dirs::state_dir().ok_or(io::ErrorKind::NotFound)?;
+    let state_directory =
+        xdg::BaseDirectories::new().get_state_home().ok_or(io::ErrorKind::NotFound)?;
     let state_directory =
         state_directory.join(format!("silverbrook/{:.16}", profile_digest.to_string()));
     std::fs::create_dir_all(&state_directory)?;
