@@ -42,3 +42,12 @@ Compare only what damage leaves alone ([the rule](../docs/settlement.md#the-rule
 
 `tests/clerks/invoices.rs` races files, commands and gateways over invoices with known truth, and replaces references by any text. It passes 400 seeds,
 and catches each of eight planted faults by seed 1. Its first failure was the model's: a program and `transfer --key` paid one invoice under two keys, which are two payments.
+
+The binaries of all four earlier formats then paid runs, ids and references, and this build checked them with their files and on a new host. That found one fault: a row from a journal of
+release 1 had lost the comparison without leading zeros.
+
+## Cost
+
+The index held every payment of the member. It now holds the checked ones, and a check asks the member's validator for the others. After 954,500 gateway transfers in 1,909 calls,
+a first `submit` of two rows took 0.21, 1.53 and 1.62 s, of which 0.06 s were its own CPU time, and wrote at most 0.45 MiB (4 validators on 4 cores of a busy machine, development profile).
+The earlier figure was 62 s and 754 MiB, after 4.4 million transfers. A first command still reads the lane `keys`, so many small calls cost more than these few large ones.

@@ -110,8 +110,8 @@ impl Doubt {
     fn from_gap(gap: LedgerTime) -> Self {
         Self::new(format!(
             "the validators pruned this member's payments up to {} before this host read them, so \
-             this may repeat one. Check an archive, or copy payment-index/ from a host that has \
-             read them",
+             this may repeat one. Start the member's own validator, which keeps them for good, \
+             or refill it with `history refill`, and repeat this command",
             format_time(gap.timestamp_ms)
         ))
     }
