@@ -29,7 +29,7 @@ const RETENTION: [&str; 5] = [
 fn after_scheduled_pruning_a_wiped_validator_recovers_and_its_backup_loses_nothing() {
     let (_machine, Fixtures { workspace, genesis_root, .. }) = (lock_machine(), Fixtures::copy());
     let (mut devnet, keyed) =
-        start_pruned_devnet(&workspace, " --key first --receipt first.receipt");
+        start_pruned_devnet(&workspace, " --key first --reference FIRST --receipt first.receipt");
 
     let position = format!("--member 0 --position {}-{}", keyed["height"], keyed["index"]);
     let request = format!("request --cluster net --archive {ARCHIVES} {position} --receipt copy");
@@ -214,7 +214,8 @@ fn file_of_a_pruned_run_is_finished_by_a_new_host_and_refused_while_its_validato
         output.stderr.contains("pruned")
     });
     let transfer = "transfer --cluster net --from 0 --to 1 --amount 6 --reference UNCHECKED";
-    assert_ne!(workspace.run_command(transfer).code, 0);
+    let output = workspace.run_command(transfer);
+    assert!(output.code != 0 && output.stderr.contains("pruned"), "{}", output.stderr);
     _ = fs::remove_dir_all(workspace.get_path("net/payment-index"));
     devnet.restart_validator(&workspace, 0);
     workspace.expect_json(0, "balance --cluster net --validator 0 --account 0 --timeout 300");
@@ -230,7 +231,7 @@ fn new_host_lists_pruned_runs_and_pays_for_any_member() {
     let list_runs = || workspace.run_command("runs --cluster net --member 0 --timeout 300").stdout;
     let expected = list_runs();
     assert!(
-        expected.contains("\"name\"") && !expected.contains("incomplete_until\":\""),
+        expected.contains("\"run\":\"outcomes\"") && !expected.contains("incomplete_until\":\""),
         "{expected}"
     );
     for name in ["net/payment-index", "net/key-cache"] {
@@ -276,6 +277,7 @@ fn old_uuid_of_a_pruned_payment_of_release_1_is_refused_in_each_format() {
     let (_machine, Fixtures { workspace, expected, .. }) = (lock_machine(), Fixtures::copy());
     let _devnet = start_pruned_devnet(&workspace, "").0;
     wait_for_pruned_history(&workspace);
+    super::lock_out_release_1(&workspace);
     let (_process, caller) =
         start_gateway(&workspace, &format!("{RESTART} --key-retention-days 1"));
     let transfer = serde_json::json!({ "from": 0, "to": 2, "amount": "3", "reference": "7001" });
