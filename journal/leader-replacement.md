@@ -39,6 +39,15 @@ A follower now verifies what the leader sends, and one failure is evidence for a
 One timeout certificate instead of two was not measured alone. A leader now cuts its first batch after its first QC, which is as late as the second TC was, and
 that batch no longer waits for an empty round. Cutting earlier is wrong: a second TC may report a higher QC, and the leader would need a second batch for one height.
 
+## The search, and what still fails
+
+With 16 validators at a light load, 100 strategies on two seeds replaced no honest leader. The longest p99 was 5.5 s: the leader fills its batches, and has its followers pull every proof.
+On 8 seeds its slowest transfer took 4.4 to 6.1 s, against 3.6 to 5.9 s under the old rules, and it now outlasted 14 s of load on 4 seeds instead of none. A smaller allowance (`cost_per_allowance_ms=8`)
+gave 3.0 to 5.2 s. It was not adopted, because the allowance also set that leader's own window, so the gain may be the adversary's choice. It needs runs of honest leaders under overload first.
+
+With all changes, `junk-proofs` at 400 validators had a p99 of 2.6 and 5.7 s on seeds 0 and 1, over 12 s of load. The faulty leader went after 0.3 s, and its honest successor got a trial 12 s later.
+`colluding` had 4.4 s on seed 1, with a trial after 10 s. In those runs the backlog drains slowly under an honest leader, which no rule of replacement can repair.
+
 ## Not built: keeping the batches without a QC
 
 Such a batch names an earlier round, so it needs three votes in series instead of two. With a straggler, a vote takes longer than a new proof. The successor would also have to broadcast

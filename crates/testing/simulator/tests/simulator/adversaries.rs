@@ -47,7 +47,7 @@ fn run_with_stopped_leader(mut scenario: Scenario, measure_from_ms: u64) -> (Rep
     (report, detection_ms)
 }
 
-// A known failure: p90 is 1.6 s, expected under 1 s.
+// A known failure: p90 is 1.5 s, expected under 1 s.
 #[test]
 #[should_panic(expected = "p90 1")]
 fn leader_that_stops_under_load_is_replaced_within_the_leader_timeout() {

@@ -68,3 +68,25 @@ fn leader_with_a_lossy_link_resigns_within_one_and_a_half_seconds() {
         },
     );
 }
+
+/// The leader fills its batches, and has its followers pull every proof.
+#[test]
+fn worst_strategy_of_the_search_holds_no_request_beyond_the_bound_of_one_leader() {
+    /// P8: `H` at a light load. The filler raises it, so this limit is stricter than the promise.
+    const MAX_HELD_MS: u64 = 10_000;
+    let strategy = "request_delay_ms=550,certificate_delay_ms=200,excluded_percent=25,\
+                    reassigns_proof_signers=1,stall_after_ms=1,claimed_timeout_ms=60000,\
+                    undelayed_proof_count=1,prover_delay_ms=60000,withholds_votes=1,\
+                    withholds_shards=1,reports_loss=1,own_filler_rate=40000";
+    let create_scenario = |seed| {
+        let mut scenario = (Scenario::new(seed, 16).with_uneven_load())
+            .with_adversaries(Kind::Colluding, ONSET_MS)
+            .with_faulty_leaders(1);
+        scenario.collusion = strategy.parse().unwrap();
+        scenario.workload.end_ms = ONSET_MS + 12_000;
+        scenario
+    };
+    check_seeds(4, create_scenario, |_, report| {
+        report.honest_replacement_count == 0 && report.get_longest_held_ms() <= MAX_HELD_MS
+    });
+}
