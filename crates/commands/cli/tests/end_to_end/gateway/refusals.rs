@@ -61,7 +61,8 @@ fn restricted_token_gets_no_403_for_a_key_that_is_or_may_be_paid() {
     for limits in ["--read-only", "--accounts 2", "--max-call-amount 1"] {
         replace_token(&workspace, &mut desk, limits);
         assert_eq!(submit_calls(&desk), expected, "{limits}");
-        assert_eq!(desk.post_transfers(&old_key, &body)["code"], "history_pruned");
+        // The cache has every key, so its date does not make this one uncertain.
+        assert_eq!(desk.post_transfers(&old_key, &body)["status"], 403);
         assert_eq!(desk.post_transfers("own", create_body(0, 1, 6))["code"], "request_conflict");
         assert!(post_without_waiting(&desk, "foreign", 5)["results"].is_null());
     }
