@@ -74,10 +74,11 @@ impl Hardware {
         if validators_per_host > cores_per_host {
             replica.leader_timeout_ms *= 3;
         }
-        // The timeout limits the size of a batch, and smaller batches cost more CPU per transfer.
         replica.leader_timeout_ms = replica
             .leader_timeout_ms
             .max((INTERVALS_PER_TIMEOUT * replica.batch_interval_ms).min(6_000));
+        // This limits the size of a batch, and smaller batches cost more CPU per transfer.
+        replica.batch_latency_ms = replica.leader_timeout_ms;
         replica.proof_timeout_ms = replica.proof_timeout_ms.max(16_000 / prover_threads as u64);
     }
 }

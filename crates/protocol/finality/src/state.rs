@@ -13,7 +13,7 @@ use silverbrook_types::{
 };
 
 use crate::proof_inbox::{ProofInbox, QueuedProof};
-use crate::{CertificateStore, ProveTask, VerifiedHistory, VerifiedProof};
+use crate::{BatchCost, CertificateStore, ProveTask, VerifiedHistory, VerifiedProof};
 
 const MAX_CONCURRENT_VERIFICATIONS: usize = 3;
 
@@ -65,7 +65,7 @@ pub enum FinalityError {
 
 struct PendingHeight {
     batch: Arc<ChainBatch>,
-    work_ms: u64,
+    cost: BatchCost,
     proof: Option<VerifiedProof>,
     is_verifying: bool,
     /// Present once the batch is proved, and it or a descendant has been signable.
@@ -152,20 +152,20 @@ impl Finality {
     /// The batches without a verified proof, with their work, lowest first.
     pub fn list_unproved(&self) -> Vec<(BatchRef, u64)> {
         let unproved = self.slots.iter().filter(|slot| slot.proof.is_none());
-        unproved.map(|slot| (slot.batch.get_ref(), slot.work_ms)).collect()
+        unproved.map(|slot| (slot.batch.get_ref(), slot.cost.work_ms)).collect()
     }
 
     pub fn is_verifying(&self, id: BatchId) -> bool {
         self.slots.iter().any(|slot| slot.batch.id == id && slot.is_verifying)
     }
 
-    /// Rule O4: the highest height up to which the work of each unproved batch, and their sum, are
-    /// within the limits.
-    pub fn get_max_orderable_height(&self, max_batch_work_ms: u64, max_work_ms: u64) -> Height {
-        let mut work_ms = 0;
+    /// Rule O4: the highest height up to which no unproved batch exceeds `max_size_class`, and all
+    /// together have at most the size of `max_count` batches of that class. Each class doubles the size.
+    pub fn get_max_orderable_height(&self, max_size_class: u8, max_count: u64) -> Height {
+        let mut size = 0;
         let orderable = self.slots.range(self.linked_count..).take_while(|slot| {
-            work_ms += slot.work_ms;
-            slot.work_ms <= max_batch_work_ms && work_ms <= max_work_ms
+            size += 1 << slot.cost.size_class;
+            slot.cost.size_class <= max_size_class && size <= max_count << max_size_class
         });
         self.get_proved_height() + orderable.count() as u64
     }
@@ -197,11 +197,11 @@ impl Finality {
         Some(task)
     }
 
-    pub fn append_batch(&mut self, batch: Arc<ChainBatch>, work_ms: u64) {
+    pub fn append_batch(&mut self, batch: Arc<ChainBatch>, cost: BatchCost) {
         let (proof, result, history, first_vote_ms, vote_retry) = Default::default();
         let slot = PendingHeight {
             batch,
-            work_ms,
+            cost,
             proof,
             is_verifying: false,
             result,

@@ -18,6 +18,8 @@ use crate::{Profile, ProofSystem, Tuning};
 pub struct Config {
     /// Time between batches that are not full. The median of all validators' values applies.
     pub batch_interval_ms: u64,
+    /// When this validator leads, it sizes batches so that they are finalized in about this time under load.
+    pub batch_latency_ms: u64,
     /// Largest batch that this validator proposes.
     pub max_batch_operations: usize,
     /// The leader pauses while this many ordered batches are not finalized.
@@ -62,6 +64,7 @@ impl Default for Config {
     fn default() -> Self {
         Self {
             batch_interval_ms: 60,
+            batch_latency_ms: 1000,
             max_batch_operations: MAX_BATCH_OPERATIONS,
             max_unproved_batches: 48,
             prover_pool_size: 32,
@@ -91,6 +94,7 @@ impl Config {
         let batch_range = MAX_REQUEST_OPERATIONS as u64..=MAX_BATCH_OPERATIONS as u64;
         let settings = [
             ("batch_interval_ms", self.batch_interval_ms, 0..=60_000),
+            ("batch_latency_ms", self.batch_latency_ms, 50..=60_000),
             ("max_batch_operations", self.max_batch_operations as u64, batch_range),
             (
                 "max_unproved_batches",

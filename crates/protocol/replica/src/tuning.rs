@@ -2,10 +2,11 @@
 
 use serde::Deserialize;
 
-use crate::ReplacementTuning;
+use crate::{PacingTuning, ReplacementTuning};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Tuning {
+    pub pacing: PacingTuning,
     pub replacement: ReplacementTuning,
 }

@@ -39,6 +39,11 @@ impl SharedState {
         self.consensus.get_leader(0)
     }
 
+    /// Rule O4: the largest size class that gets a vote.
+    pub fn get_max_size_class(&self) -> u8 {
+        self.context.proof_system.get_max_cost().size_class
+    }
+
     /// The highest height that is known to be under a quorum certificate.
     pub fn get_ordered_height(&self) -> Height {
         let tip = self.batches.get_batch(self.consensus.get_certified().tip);

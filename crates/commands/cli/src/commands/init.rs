@@ -86,6 +86,7 @@ const COMMENTS: &[(&str, &str)] = &[
         "batch_interval_ms",
         "Time between batches that are not full. The median of all validators applies.",
     ),
+    ("batch_latency_ms", "Under load, a leader sizes batches to be finalized in about this time."),
     ("max_batch_operations", "Largest batch that this validator proposes."),
     (
         "max_unproved_batches",

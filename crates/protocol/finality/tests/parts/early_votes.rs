@@ -24,7 +24,7 @@ impl Fixture {
                 parent.height.0 + 1,
                 Arc::default(),
             ));
-            finality.append_batch(batch.clone(), 0);
+            finality.append_batch(batch.clone(), Default::default());
             parent = batch.get_ref();
             batch
         };
@@ -96,7 +96,7 @@ fn f2_seal_gets_its_vote_only_once_its_parent_is_finalized_and_durable() {
     let mut fixture = Fixture::new(&[5]);
     let body = Arc::new(Batch::from_seal(Seal::default()));
     let seal = Arc::new(ChainBatch::with_round(fixture.chain[0].get_ref(), Round(5), 9, body));
-    fixture.finality.append_batch(seal.clone(), 0);
+    fixture.finality.append_batch(seal.clone(), Default::default());
     fixture.chain.push(seal);
     let mut fixture = fixture.with_proofs();
     let [parent] = fixture.take_votes(5, 2).try_into().unwrap();
@@ -162,7 +162,7 @@ fn s6_early_task_needs_an_unbroken_branch_from_a_seal_that_keeps_the_rules() {
     ] {
         let Fixture { mut finality, chain, .. } = Fixture::new(&[5]);
         let last = create_child(chain[0].get_ref(), last_body);
-        finality.append_batch(last.clone(), 0);
+        finality.append_batch(last.clone(), Default::default());
         let count_batches = |branch: &[&Arc<ChainBatch>]| {
             finality.create_early_task(branch.iter().copied()).map(|task| task.chain.len())
         };

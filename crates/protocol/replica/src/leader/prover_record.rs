@@ -100,17 +100,17 @@ impl ProverRecord {
     }
 
     /// The most work for which its nominal time exceeds the work by at most a third of
-    /// `leader_timeout_ms`. Its measured time may reach the timeout plus twice the work, without the
+    /// `batch_latency_ms`. Its measured time may reach that latency plus twice the work, without the
     /// waits under load, which a smaller batch would not shorten.
-    pub fn compute_work_limit_ms(&self, pool: PoolState, leader_timeout_ms: u64) -> u64 {
+    pub fn compute_work_limit_ms(&self, pool: PoolState, batch_latency_ms: u64) -> u64 {
         let compute_limit_ms = |slowdown: f64, fixed_ms: u64, work_factor: f64| {
             let spare_ms = fixed_ms as f64 - slowdown * OVERHEAD_MS;
             (spare_ms / (slowdown * self.get_slope() - work_factor).max(0.0)) as u64
         };
         let slowdown = pool.min_slowdown * self.get_measurement(pool).unwrap_or(1.0);
-        compute_limit_ms(slowdown.min(1.0), leader_timeout_ms / 3, 1.0).min(compute_limit_ms(
+        compute_limit_ms(slowdown.min(1.0), batch_latency_ms / 3, 1.0).min(compute_limit_ms(
             slowdown,
-            leader_timeout_ms,
+            batch_latency_ms,
             2.0,
         ))
     }

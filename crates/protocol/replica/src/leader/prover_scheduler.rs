@@ -33,7 +33,7 @@ pub struct ProverScheduler {
 #[derive(Clone, Copy)]
 pub struct SchedulerLimits<'a> {
     pub peers: &'a AvailablePeers,
-    pub leader_timeout_ms: u64,
+    pub batch_latency_ms: u64,
     /// Rule V4.
     pub waste_interval_ms: u64,
     /// Whether a full batch is waiting to be cut, or votes are slow.
@@ -159,9 +159,9 @@ impl ProverScheduler {
         // leader that has only claims to go by.
         let has_record = self.provers.values().any(|prover| prover.proof_count > 0);
         let count = if has_record { ranking.count_suitable() } else { 0 };
-        let max_ms = limits.leader_timeout_ms / 2 * count.clamp(2, FULL_PROVER_COUNT) as u64
+        let max_ms = limits.batch_latency_ms / 2 * count.clamp(2, FULL_PROVER_COUNT) as u64
             / FULL_PROVER_COUNT as u64;
-        let limit_ms = primary.compute_work_limit_ms(self.pool, limits.leader_timeout_ms);
+        let limit_ms = primary.compute_work_limit_ms(self.pool, limits.batch_latency_ms);
         let max_work_ms = limit_ms.max(MIN_WORK_LIMIT_MS).min(max_ms);
         Some(ProverCapacity { max_work_ms, idle_count: ranking.count_idle() })
     }
@@ -236,7 +236,7 @@ impl ProverScheduler {
         chosen: &[ValidatorIndex],
     ) {
         // A slow or cold prover must leave time for another attempt.
-        let mut retry_ms = now.monotonic_ms + limits.leader_timeout_ms * 2 / 5 + 4 * work_ms;
+        let mut retry_ms = now.monotonic_ms + limits.batch_latency_ms * 2 / 5 + 4 * work_ms;
         for (position, &index) in chosen.iter().enumerate() {
             let prover = self.provers.entry(index).or_default();
             let assignment = prover.assign_batch(now, self.pool, batch.id, work_ms);

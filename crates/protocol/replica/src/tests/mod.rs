@@ -23,7 +23,7 @@ const SETTINGS: Settings = Settings {
     batch_interval_ms: 60,
     full_batch_interval_ms: 30,
     vote_interval_ms: 28,
-    max_unproved_work_ms: 16_000,
+    max_unproved_count: 32,
     waste_interval_ms: 960,
     fair_share: 160,
     total_share: 64_000,

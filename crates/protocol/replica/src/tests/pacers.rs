@@ -1,26 +1,16 @@
 use std::ops::Range;
 
-use silverbrook_mempool::Deadlines;
-
 use super::*;
-use crate::leader::batch_pacer::{BatchPacer, PacerInput, Permit};
+use crate::Config;
+use crate::leader::batch_policy::{BatchPolicy, Permit, PolicyInput};
 use crate::leader::outage::OutageDetector;
 use crate::vote_pacer::VotePacer;
 
 const MAX_COUNT: usize = 16_384;
 
-fn create_input(waiting_count: usize) -> PacerInput {
-    let deadlines = Deadlines {
-        timeout_ms: 1000,
-        allowance_ms: 400,
-        load_ms: 400,
-        fair_share: 160,
-        total_share: 64_000,
-        clock: Default::default(),
-    };
-    PacerInput {
+fn create_input(waiting_count: usize) -> PolicyInput {
+    PolicyInput {
         settings: SETTINGS,
-        deadlines,
         finalized_height: Height(0),
         tip_height: Height(1000),
         waiting_count,
@@ -28,64 +18,76 @@ fn create_input(waiting_count: usize) -> PacerInput {
 }
 
 /// The batches that the next second has, while `waiting_count` operations are always waiting.
-fn count_cuts(pacer: &mut BatchPacer, start_ms: u64, waiting_count: usize) -> usize {
+fn count_cuts(policy: &mut BatchPolicy, start_ms: u64, waiting_count: usize) -> usize {
     let input = create_input(waiting_count);
     let is_cut = |&time_ms: &u64| {
-        let is_due = matches!(pacer.get_permit(create_time(time_ms), input), Permit::Now { .. });
-        is_due.then(|| pacer.record_cut(create_time(time_ms), input)).is_some()
+        let is_due = matches!(policy.get_permit(create_time(time_ms), input), Permit::Now { .. });
+        is_due.then(|| policy.record_cut(create_time(time_ms), input)).is_some()
     };
     (start_ms..start_ms + 1000).filter(is_cut).count()
 }
 
 /// Finalizes `heights` at `time_ms`, each `certification_ms` after its proof.
 fn finalize_batches(
-    pacer: &mut BatchPacer,
+    policy: &mut BatchPolicy,
     time_ms: u64,
     heights: Range<u64>,
     certification_ms: u64,
 ) {
     for height in heights.map(Height) {
-        pacer.record_batch(height, 5000, Some(5000));
-        pacer.record_proof(create_time(time_ms - certification_ms), height);
-        pacer.record_finality(create_time(time_ms), height);
+        policy.record_batch(height, 5000, Some(5000));
+        policy.record_proof(create_time(time_ms - certification_ms), height);
+        policy.record_finality(create_time(time_ms), height);
     }
 }
 
 #[test]
 fn o5_slow_votes_delay_only_batches_that_can_grow() {
-    let mut pacer = BatchPacer::new(MAX_COUNT);
-    finalize_batches(&mut pacer, 0, 1..2, 0);
+    let mut policy = BatchPolicy::new(&Config::default());
+    finalize_batches(&mut policy, 0, 1..2, 0);
     // Full batches start with a burst of 4, and then keep intervals of 45 and 30 ms.
     let cases = [(0, 4999), (2000, 5000), (4000, MAX_COUNT)];
-    assert_eq!(cases.map(|(time_ms, count)| count_cuts(&mut pacer, time_ms, count)), [17, 26, 37]);
-    finalize_batches(&mut pacer, 40_000, 2..40, 400);
+    assert_eq!(cases.map(|(time_ms, count)| count_cuts(&mut policy, time_ms, count)), [17, 26, 37]);
+    finalize_batches(&mut policy, 40_000, 2..40, 400);
     assert_eq!(
-        cases.map(|(time_ms, count)| count_cuts(&mut pacer, 40_000 + time_ms, count)),
+        cases.map(|(time_ms, count)| count_cuts(&mut policy, 40_000 + time_ms, count)),
         [9, 12, 37]
     );
 }
 
 #[test]
 fn o5_expensive_requests_lower_the_length_of_a_full_batch_only_briefly() {
-    let mut pacer = BatchPacer::new(MAX_COUNT);
-    pacer.record_batch(Height(1), 500, Some(500));
-    assert!(pacer.is_full(500));
-    (2..42).for_each(|height| pacer.record_batch(Height(height), 500, None));
-    assert!(!pacer.is_full(5000));
+    let mut policy = BatchPolicy::new(&Config::default());
+    policy.record_batch(Height(1), 500, Some(500));
+    assert!(policy.is_full(500));
+    (2..42).for_each(|height| policy.record_batch(Height(height), 500, None));
+    assert!(!policy.is_full(5000));
 }
 
 #[test]
 fn o5_window_follows_the_rate_of_finality_and_the_size_of_batches() {
-    let cases = [(400, MAX_COUNT, 12), (1000, MAX_COUNT, 8), (0, 5000, 16), (1000, 5000, 8)];
+    let cases = [(1500, MAX_COUNT, 12), (1700, MAX_COUNT, 8), (0, 5000, 16), (1000, 5000, 8)];
     for (time_ms, operation_count, expected) in cases {
-        let mut pacer = BatchPacer::new(MAX_COUNT);
-        finalize_batches(&mut pacer, 0, 1..13, 0);
+        let mut policy = BatchPolicy::new(&Config::default());
+        finalize_batches(&mut policy, 0, 1..13, 0);
         let window = (1..64).find(|count| {
-            pacer.record_batch(Height(12 + count), operation_count, Some(5000));
-            pacer.get_permit(create_time(time_ms), create_input(MAX_COUNT)) == Permit::AfterFinality
+            policy.record_batch(Height(12 + count), operation_count, Some(5000));
+            policy.get_permit(create_time(time_ms), create_input(MAX_COUNT))
+                == Permit::AfterFinality
         });
         assert_eq!(window, Some(expected));
     }
+}
+
+#[test]
+fn o5_longer_leader_timeout_changes_no_batch() {
+    let policy = BatchPolicy::new(&Config::default());
+    let latencies_ms = [(60, 400), (60, 1000), (60, 60_000), (500, 60_000)].map(
+        |(batch_interval_ms, leader_timeout_ms)| {
+            policy.get_latency_ms(Settings { batch_interval_ms, leader_timeout_ms, ..SETTINGS })
+        },
+    );
+    assert_eq!(latencies_ms, [400, 1000, 1000, 2000]);
 }
 
 #[test]

@@ -80,7 +80,7 @@ impl Fixture {
 fn create_limits(peers: &AvailablePeers) -> SchedulerLimits<'_> {
     SchedulerLimits {
         peers,
-        leader_timeout_ms: 1000,
+        batch_latency_ms: 1000,
         waste_interval_ms: 0,
         has_backlog: false,
         inherited_height: Height(0),

@@ -1,27 +1,19 @@
-//! When the leader may cut its next batch (rule O5).
+//! When the leader cuts its next batch, and how large that may be (rule O5).
 
 use std::collections::VecDeque;
 
-use silverbrook_mempool::Deadlines;
+use silverbrook_types::limits::MAX_BATCH_OPERATIONS;
 use silverbrook_types::{Height, Time};
 
-use crate::settings::Settings;
-
-/// This many unfinalized batches are always allowed. While heights are being finalized, one within the
-/// preferred work counts as half.
-const MIN_WINDOW: usize = 8;
-/// After a pause, this many full batches may be cut at once.
-const MAX_BURST_COUNT: u64 = 4;
-/// Full batches that could be larger follow each other at this share of the batch interval.
-const PREFERRED_INTERVAL_PERCENT: u64 = 75;
-/// While votes are slow, batches become larger instead of more numerous: up to twice the batch
-/// interval, they are this share of the votes' delay apart.
-const VOTE_DELAY_PERCENT: u64 = 80;
-/// Votes are delayed once a proof's certificate takes over the leader timeout divided by this.
-const CERTIFICATIONS_PER_TIMEOUT: u64 = 6;
+use super::prover_scheduler::ProverCapacity;
+use crate::job::CutSize;
+use crate::settings::{MIN_INTERVALS_PER_TIMEOUT, Settings};
+use crate::{Config, PacingTuning};
 
 #[derive(Default)]
-pub struct BatchPacer {
+pub struct BatchPolicy {
+    tuning: PacingTuning,
+    configured_latency_ms: u64,
     max_operation_count: usize,
     /// An estimate of the operations that fit in the preferred work. A batch with that many is full.
     full_count: usize,
@@ -37,15 +29,15 @@ pub struct BatchPacer {
 
 struct PendingBatch {
     height: Height,
+    operation_count: usize,
     /// Whether it exceeds the preferred work.
     is_large: bool,
     proof_ms: Option<u64>,
 }
 
 #[derive(Clone, Copy)]
-pub struct PacerInput {
+pub struct PolicyInput {
     pub settings: Settings,
-    pub deadlines: Deadlines,
     pub finalized_height: Height,
     pub tip_height: Height,
     /// The operations in the leader's queue.
@@ -64,9 +56,21 @@ pub enum Permit {
     AfterFinality,
 }
 
-impl BatchPacer {
-    pub fn new(max_operation_count: usize) -> Self {
-        Self { max_operation_count, full_count: max_operation_count, ..Self::default() }
+impl BatchPolicy {
+    pub fn new(config: &Config) -> Self {
+        Self {
+            tuning: config.tuning.pacing,
+            configured_latency_ms: config.batch_latency_ms,
+            max_operation_count: config.max_batch_operations,
+            full_count: config.max_batch_operations,
+            ..Self::default()
+        }
+    }
+
+    /// The batch latency `B`. Rarer batches must be larger, and a leader cannot take longer than its timeout.
+    pub fn get_latency_ms(&self, settings: Settings) -> u64 {
+        let min_latency_ms = MIN_INTERVALS_PER_TIMEOUT * settings.batch_interval_ms;
+        self.configured_latency_ms.max(min_latency_ms).min(settings.leader_timeout_ms)
     }
 
     pub fn is_full(&self, waiting_count: usize) -> bool {
@@ -78,7 +82,23 @@ impl BatchPacer {
         self.get_vote_delay_ms(settings) > 0
     }
 
-    pub fn record_cut(&mut self, now: Time, input: PacerInput) {
+    /// The size of the first of `batch_count` batches that [`Permit::Now`] allows.
+    pub fn choose_size(
+        &self,
+        input: PolicyInput,
+        batch_count: usize,
+        capacity: ProverCapacity,
+    ) -> CutSize {
+        let latency_ms = self.get_latency_ms(input.settings);
+        CutSize {
+            preferred_work_ms: latency_ms * self.tuning.preferred_work_percent / 100,
+            max_work_ms: capacity.max_work_ms,
+            // A larger proof would take longer than the other half waits for its batches.
+            min_operation_count: input.waiting_count / 2 / batch_count.min(capacity.idle_count),
+        }
+    }
+
+    pub fn record_cut(&mut self, now: Time, input: PolicyInput) {
         self.last_cut_ms = Some(now.monotonic_ms);
         self.paced_until_ms =
             self.paced_until_ms.max(now.monotonic_ms) + self.get_full_interval_ms(input);
@@ -95,7 +115,7 @@ impl BatchPacer {
         self.full_count =
             preferred_count.unwrap_or(raised_count).clamp(1, self.max_operation_count);
         let is_large = preferred_count.is_some_and(|count| operation_count > count);
-        self.pending.push_back(PendingBatch { height, is_large, proof_ms: None });
+        self.pending.push_back(PendingBatch { height, operation_count, is_large, proof_ms: None });
     }
 
     pub fn record_proof(&mut self, now: Time, height: Height) {
@@ -118,50 +138,61 @@ impl BatchPacer {
         }
     }
 
-    pub fn get_permit(&mut self, now: Time, input: PacerInput) -> Permit {
+    pub fn get_permit(&mut self, now: Time, input: PolicyInput) -> Permit {
         self.record_finality(now, input.finalized_height);
         self.pending.retain(|batch| batch.height <= input.tip_height);
-        // By Little's law, a saturated ledger finalizes a batch within this period.
-        let period_ms = input.deadlines.timeout_ms / 4 + input.deadlines.allowance_ms * 2 / 3;
-        while self.finalized_times_ms.pop_front_if(|ms| now.since(*ms) > period_ms).is_some() {}
-        let is_advancing = !self.finalized_times_ms.is_empty();
-        let large_count = self.pending.iter().filter(|batch| batch.is_large).count();
-        let small_count = self.pending.len() - large_count;
-        let room_count = (self.finalized_times_ms.len().saturating_sub(self.pending.len())).max(
-            MIN_WINDOW.saturating_sub(
-                large_count + if is_advancing { small_count / 2 } else { small_count },
-            ),
-        );
+        let room_count = self.count_room(now, input.settings);
         if room_count == 0 {
             return Permit::AfterFinality;
         }
         let full_interval_ms = self.get_full_interval_ms(input).max(1);
         let debt_ms = self.paced_until_ms.saturating_sub(now.monotonic_ms);
-        let mut delay_ms = debt_ms.saturating_sub((MAX_BURST_COUNT - 1) * full_interval_ms);
+        let max_debt_ms = self.tuning.burst_count.saturating_sub(1) * full_interval_ms;
+        let mut delay_ms = debt_ms.saturating_sub(max_debt_ms);
         if let Some(last_ms) = self.last_cut_ms.filter(|_| !self.is_full(input.waiting_count)) {
             let interval_ms = input.settings.batch_interval_ms.max(full_interval_ms);
             delay_ms = interval_ms.saturating_sub(now.since(last_ms));
         }
-        let burst_count = MAX_BURST_COUNT.saturating_sub(debt_ms.div_ceil(full_interval_ms));
+        let burst_count =
+            self.tuning.burst_count.saturating_sub(debt_ms.div_ceil(full_interval_ms));
         match delay_ms {
             0 => Permit::Now { batch_count: (burst_count as usize).clamp(1, room_count) },
             _ => Permit::After { delay_ms },
         }
     }
 
+    /// The further batches that may lack a certificate.
+    fn count_room(&mut self, now: Time, settings: Settings) -> usize {
+        let PacingTuning { min_window, min_window_percent, max_window_percent, .. } = self.tuning;
+        let largest_count = self.pending.iter().map(|batch| batch.operation_count).max();
+        let growth_percent = max_window_percent.saturating_sub(min_window_percent)
+            * largest_count.unwrap_or(0) as u64
+            / MAX_BATCH_OPERATIONS as u64;
+        // By Little's law, a saturated ledger finalizes a batch within this period.
+        let period_ms = self.get_latency_ms(settings) * (min_window_percent + growth_percent) / 100;
+        while self.finalized_times_ms.pop_front_if(|ms| now.since(*ms) > period_ms).is_some() {}
+        let is_advancing = !self.finalized_times_ms.is_empty();
+        let large_count = self.pending.iter().filter(|batch| batch.is_large).count();
+        let small_count = self.pending.len() - large_count;
+        let weight = large_count + if is_advancing { small_count / 2 } else { small_count };
+        (self.finalized_times_ms.len().saturating_sub(self.pending.len()))
+            .max(min_window.saturating_sub(weight))
+    }
+
     fn get_vote_delay_ms(&self, settings: Settings) -> u64 {
-        self.certification_ms
-            .saturating_sub(settings.leader_timeout_ms / CERTIFICATIONS_PER_TIMEOUT)
+        let timely_ms = self.get_latency_ms(settings) * self.tuning.timely_votes_percent / 100;
+        self.certification_ms.saturating_sub(timely_ms)
     }
 
     /// Every batch costs the leader and the voters a fixed amount, so only the largest get the highest rate.
-    fn get_full_interval_ms(&self, input: PacerInput) -> u64 {
+    fn get_full_interval_ms(&self, input: PolicyInput) -> u64 {
         let Settings { batch_interval_ms, full_batch_interval_ms, .. } = input.settings;
         if input.waiting_count >= self.max_operation_count {
             return full_batch_interval_ms;
         }
-        (self.get_vote_delay_ms(input.settings) * VOTE_DELAY_PERCENT / 100)
-            .clamp(batch_interval_ms * PREFERRED_INTERVAL_PERCENT / 100, 2 * batch_interval_ms)
+        (self.get_vote_delay_ms(input.settings) * self.tuning.vote_delay_percent / 100)
+            .min(batch_interval_ms * self.tuning.max_interval_percent / 100)
+            .max(batch_interval_ms * self.tuning.preferred_interval_percent / 100)
             .max(full_batch_interval_ms)
     }
 }
