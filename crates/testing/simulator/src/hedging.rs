@@ -2,7 +2,9 @@
 
 use silverbrook_types::limits::MAX_REQUEST_OPERATIONS;
 
-/// The constants of the library's `submit.rs` and `failover.rs`.
+/// The constants of the library's `submit.rs`, `failover.rs` and `routing.rs`.
+pub const FAILBACK_DELAY_MS: u64 = 2000;
+pub const SUBSTITUTE_COUNT: usize = 3;
 const ORDERING_DELAY_MS: u64 = 250;
 const MAX_HEDGE_DELAY_MS: u64 = 5000;
 const MAX_HEDGE_INTERVAL_MS: u64 = 16_000;

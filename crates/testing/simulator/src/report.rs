@@ -6,6 +6,8 @@ use std::ops::{Range, RangeBounds};
 
 use silverbrook_replica::ComplaintReason;
 
+use crate::stages::StageTable;
+
 /// P8 with the default settings, and what each faulty leader that is replaced adds to it.
 pub const DELAY_BOUND_MS: u64 = 1750;
 pub const TERM_DELAY_BOUND_MS: u64 = 1100;
@@ -44,6 +46,7 @@ pub struct Report {
     pub saved_operations: BTreeMap<u64, u64>,
     /// The requests that were created in the measured period.
     pub samples: Vec<Sample>,
+    pub stages: StageTable,
     /// The longest time that an available validator held a request and finalized nothing.
     pub max_stall_ms: u64,
     /// The longest time that a finalized batch stayed outside an honest validator's aggregate.
