@@ -18,6 +18,7 @@ time. The current rules and figures are in [docs/](../docs), and [bugs/](bugs/RE
 - [The leader names the provers](prover-assignment.md)
 - [Ranking provers and sizing batches](prover-scheduling.md)
 - [Recovery from a stall, packet loss and a retry storm](backlog-recovery.md)
+- [Pacing by the quorum, and less work for slow validators](pacing.md)
 - [Broadcast of batches and proofs](broadcast.md)
 - [Staying fast with a third of the validators cheating](adversary-defences.md), replaced by [replica-redesign.md](replica-redesign.md)
 - [Epochs](epochs.md)

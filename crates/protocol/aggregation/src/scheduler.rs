@@ -53,6 +53,7 @@ pub struct Scheduler {
     /// By genesis unit.
     unit_step_counts: Vec<u64>,
     certified_head: Position,
+    is_trailing: bool,
     rng: StdRng,
     outbox: Outbox,
 }
@@ -104,6 +105,7 @@ impl Scheduler {
             leaf_length: LEAF_LENGTH,
             unit_step_counts: Vec::new(),
             certified_head: head,
+            is_trailing: false,
             rng,
             outbox: Outbox::default(),
             peers,
@@ -127,6 +129,17 @@ impl Scheduler {
         self.certified_head = certified_head;
         self.lag.record_head(now_ms, head);
         self.lag.record_aggregate(self.get_aggregate_end());
+    }
+
+    /// Rule O6: this validator responds much more slowly than most, and a quorum may need its votes.
+    pub fn set_trailing(&mut self, is_trailing: bool) {
+        self.is_trailing = is_trailing;
+    }
+
+    /// Whether this validator leaves tasks to its peers. The caller then pauses a running job, for up
+    /// to [`Job::max_pause_ms`].
+    pub fn is_yielding(&self, now_ms: u64) -> bool {
+        self.is_trailing && self.get_lag_ms(now_ms) < self.timing.get_urgent_lag_ms(now_ms)
     }
 
     /// A verified aggregate is in storage, from before a restart or from a state sync.
@@ -256,6 +269,9 @@ impl Scheduler {
         );
         if matches!(self.state, WorkerState::Suspended { until_ms } if now_ms >= until_ms) {
             self.state = WorkerState::Idle;
+        }
+        if self.is_yielding(now_ms) && matches!(self.state, WorkerState::Idle) {
+            return self.outbox.take_outputs();
         }
         let is_hedging = lag_ms >= self.timing.get_hedging_lag_ms(now_ms);
         self.abandon_lost_claim(now_ms);

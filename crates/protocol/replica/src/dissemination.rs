@@ -8,7 +8,7 @@ use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use silverbrook_broadcast::{
     BroadcastError, BroadcastMessage, BroadcastOutput, Broadcaster, IncomingPayload, PayloadKind,
-    Topic,
+    Redundancy, Topic,
 };
 use silverbrook_consensus::ConsensusMessage;
 use silverbrook_memo::memoize;
@@ -16,7 +16,7 @@ use silverbrook_mempool::sum_costs;
 use silverbrook_peers::TokenBucket;
 use silverbrook_types::limits::{MAX_BATCH_OPERATIONS, MAX_UNFINALIZED_BATCHES};
 use silverbrook_types::{
-    BatchError, BatchId, ChainBatch, Height, MemberRegistry, Recipients, SignedProof, Term,
+    BatchError, BatchId, ChainBatch, Height, MemberRegistry, Recipients, SignedProof, Term, Time,
     ValidatorIndex,
 };
 
@@ -46,6 +46,8 @@ pub struct Dissemination {
     /// The highest proved height that a peer has claimed in this term.
     claimed_proved_height: Height,
     loss_detector: LossDetector,
+    /// The last time at which this validator reported a loss, or a leader used the full code.
+    loss_ms: Option<u64>,
     events: VecDeque<DisseminationEvent>,
     rng: StdRng,
 }
@@ -94,6 +96,7 @@ impl Dissemination {
             pulled_parent: None,
             claimed_proved_height: Height(0),
             loss_detector: LossDetector::default(),
+            loss_ms: None,
             events: VecDeque::new(),
             rng,
         }
@@ -102,6 +105,12 @@ impl Dissemination {
     /// The least number of further shards that can complete a batch or a proof.
     pub fn count_missing_shards(&self) -> usize {
         self.broadcaster.count_missing_shards()
+    }
+
+    /// The code that the broadcasts of the last `period_ms` have needed.
+    pub fn get_recent_redundancy(&self, now: Time, period_ms: u64) -> Redundancy {
+        let is_recent = self.loss_ms.is_some_and(|loss_ms| now.since(loss_ms) < period_ms);
+        if is_recent { Redundancy::Full } else { Redundancy::Low }
     }
 
     /// Returns whether the message is one that an honest peer of this term would send.
@@ -117,6 +126,9 @@ impl Dissemination {
         // A ban is local, so an honest relay may not share it.
         let is_expected = is_admissible && self.broadcaster.record_sender(from, message.topic());
         if is_admissible && !view.peers.is_banned(origin) {
+            if message.topic().redundancy == Redundancy::Full {
+                self.loss_ms = Some(view.now.monotonic_ms);
+            }
             self.broadcaster.handle_message(from, message);
         } else {
             self.broadcaster.discard_message(from, &message);
@@ -189,6 +201,7 @@ impl Dissemination {
         outbox: &mut Outbox,
     ) {
         if self.loss_detector.detect_loss(view.now, self.broadcaster.get_oldest_unfinished()) {
+            self.loss_ms = Some(view.now.monotonic_ms);
             outbox.send(view.get_leader(), Message::LossReport);
         }
         let mut pulls = Vec::new();

@@ -12,9 +12,9 @@ use silverbrook_types::{Throttle, ValidatorIndex};
 
 use crate::monitor::ProbeResults;
 use crate::outbox::Outbox;
-use crate::settings::{Profile, ProfileTable, Settings};
+use crate::settings::{MAX_CLAIMED_THREADS, Profile, ProfileTable, Settings};
 use crate::view::View;
-use crate::{Message, PeerStatus, StatusKind};
+use crate::{Message, PacingTuning, PeerStatus, StatusKind};
 
 pub const GOSSIP_INTERVAL_MS: u64 = 100;
 /// The finality certificates that follow one reply.
@@ -133,6 +133,18 @@ impl Gossip {
     pub fn update_settings(&mut self) -> Settings {
         self.is_in_prover_pool = self.standby_draw < self.profiles.compute_standby_probability();
         self.profiles.compute_settings()
+    }
+
+    /// Rule O6. A large machine has cores to spare. A third of the claims cannot move the median
+    /// beyond the honest ones.
+    pub fn is_trailing(&self, tuning: &PacingTuning) -> bool {
+        let claims = self.response_delays_ms.values().chain([&self.response_delay_ms]);
+        let mut delays_ms: Vec<_> = claims.copied().map(u64::from).collect();
+        let rank = delays_ms.len() / 2;
+        let median_ms = *delays_ms.select_nth_unstable(rank).1;
+        let limit_ms = tuning.trailing_delay_ms.max(tuning.trailing_delay_factor * median_ms);
+        u64::from(self.response_delay_ms) > limit_ms
+            && self.profiles.own().prover_thread_count < MAX_CLAIMED_THREADS
     }
 
     pub fn handle_link(&mut self, view: &View, peer: ValidatorIndex, outbox: &mut Outbox) {

@@ -8,8 +8,8 @@ use silverbrook_consensus::{Certificates, ConsensusMessage, RejoinReport};
 use silverbrook_finality::HistoryResponse;
 use silverbrook_mempool::ReportId;
 use silverbrook_types::{
-    ApprovedChange, BatchId, ChainBatch, FinalityCertificate, FinalityHeader, Height, SignedProof,
-    SignedRequest, Term, ValidatorIndex, Vote, deserialize_requests,
+    ApprovedChange, BatchId, BatchRef, ChainBatch, FinalityCertificate, FinalityHeader, Height,
+    SignedProof, SignedRequest, Term, ValidatorIndex, Vote, deserialize_requests,
 };
 
 use crate::{Evidence, Profile};
@@ -78,6 +78,11 @@ pub enum Message {
     EvidenceAnnouncement(Term),
     /// The answer to a `Pull`.
     Evidence(Arc<Evidence>),
+    /// Like `Assignment`, for a prover that gets the batch by its broadcast.
+    BackupAssignment {
+        term: Term,
+        batch: BatchRef,
+    },
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -180,7 +185,7 @@ impl Message {
                 PayloadKind::Batch => "batch_broadcast",
                 PayloadKind::Proof => "proof_broadcast",
             },
-            Self::Assignment { .. } => "assignment",
+            Self::Assignment { .. } | Self::BackupAssignment { .. } => "assignment",
             Self::Pull(Item::Batches { .. }) => "block_request",
             Self::Pull(Item::Proof(_)) => "proof_request",
             Self::Pull(Item::Report(_)) => "report_request",

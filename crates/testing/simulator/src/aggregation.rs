@@ -25,6 +25,8 @@ const PEER_OVERHEAD_US: u64 = 15;
 pub struct Aggregator {
     scheduler: Scheduler,
     colluder: Option<Colluder>,
+    /// The running job may be paused until this time.
+    preemptible_until_ms: u64,
 }
 
 pub enum AggregationEvent {
@@ -43,7 +45,7 @@ impl Aggregator {
         if let Some(aggregate) = machine.disk.aggregate.clone() {
             scheduler.handle_stored_aggregate(0, aggregate);
         }
-        Self { scheduler, colluder: None }
+        Self { scheduler, colluder: None, preemptible_until_ms: 0 }
     }
 
     pub fn get_min_batch_interval_ms(&self) -> u64 {
@@ -92,7 +94,7 @@ impl Simulation<'_> {
                 if matches!(message, Message::Response(_)) {
                     self.run_thread(index, Thread::Services, VERIFICATION_US);
                 }
-                let Aggregator { scheduler, colluder } =
+                let Aggregator { scheduler, colluder, .. } =
                     &mut self.machines[index].process_mut().aggregator;
                 if let Some(colluder) = colluder {
                     colluder.observe_message(scheduler, from, &message);
@@ -109,12 +111,17 @@ impl Simulation<'_> {
     fn tick_aggregator(&mut self, index: usize) -> Vec<Output> {
         self.activate_colluder(index);
         let now = self.machines[index].get_time(self.now_ms);
-        let Process { replica, aggregator, height, .. } = self.machines[index].process_mut();
+        let Process { replica, aggregator, height, cpu, .. } = self.machines[index].process_mut();
         let scheduler = &mut aggregator.scheduler;
         if scheduler.peers() != replica.peers() {
             scheduler.handle_peers(replica.peers().clone());
         }
-        let certified_head = GENESIS_END + replica.get_status().certified_height.0;
+        let status = replica.get_status();
+        scheduler.set_trailing(status.is_trailing);
+        let is_preemptible = self.now_ms < aggregator.preemptible_until_ms;
+        let is_paused = is_preemptible && scheduler.is_yielding(now.monotonic_ms);
+        cpu.set_aggregation_paused(1000 * self.now_ms, is_paused);
+        let certified_head = GENESIS_END + status.certified_height.0;
         scheduler.handle_head(now.monotonic_ms, GENESIS_END + height.0, certified_head);
         match &mut aggregator.colluder {
             Some(colluder) => colluder.run_tick(now, scheduler),
@@ -141,6 +148,8 @@ impl Simulation<'_> {
         match output {
             Output::Send { to, message } => self.send_aggregation_message(index, &to, message),
             Output::Prove(job) => {
+                machine.process_mut().aggregator.preemptible_until_ms =
+                    self.now_ms + if job.is_urgent { 0 } else { job.max_pause_ms };
                 let output = JobOutput { bytes: encode(&job.span), step_count: job.count_steps() };
                 let step_core_us = 1000 * REFERENCE_CORE_COUNT * self.scenario.aggregation.step_ms;
                 let event = ProcessEvent::StartBackground {

@@ -71,12 +71,14 @@ mod tests {
         let mut table = StageTable::default();
         for (now_ms, heights) in [(150, [1, 0, 0]), (200, [1, 1, 0]), (260, [1, 1, 1])] {
             let [ordered_height, proved_height, certified_height] = heights.map(Height);
-            table.record_progress(now_ms, Progress { ordered_height, proved_height, certified_height });
+            table.record_progress(
+                now_ms,
+                Progress { ordered_height, proved_height, certified_height },
+            );
         }
         let times = RequestTimes { linger_ms: 5, created_ms: 40, cut_ms: 100, receipt_ms: 280 };
         table.record_request(Height(1), times);
-        let expected =
-            "linger 5 (5), cut 60 (60), prove 100 (100), order 0 (0), certify 60 (60), receipt 20 (20)";
+        let expected = "linger 5 (5), cut 60 (60), prove 100 (100), order 0 (0), certify 60 (60), receipt 20 (20)";
         assert_eq!(table.format_means(..), expected);
     }
 }

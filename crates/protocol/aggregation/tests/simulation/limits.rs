@@ -143,3 +143,15 @@ fn lag_slows_ordering_only_for_the_time_that_the_process_ran() {
         [66, 3000]
     );
 }
+
+#[test]
+fn trailing_validator_starts_a_job_only_once_the_lag_is_urgent() {
+    for (is_trailing, end_ms, expected) in
+        [(false, 5000, true), (true, 5000, false), (true, 25_000, true)]
+    {
+        let mut scheduler = create_scheduler();
+        scheduler.set_trailing(is_trailing);
+        let mut outputs = (0..end_ms).step_by(100).flat_map(|now_ms| scheduler.run_tick(now_ms));
+        assert_eq!(outputs.any(|output| matches!(output, Output::Prove(_))), expected);
+    }
+}

@@ -42,6 +42,8 @@ pub struct PolicyInput {
     pub tip_height: Height,
     /// The operations in the leader's queue.
     pub waiting_count: usize,
+    /// The usual time for which a QC waits for its slowest voter.
+    pub quorum_lag_ms: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -90,11 +92,13 @@ impl BatchPolicy {
         capacity: ProverCapacity,
     ) -> CutSize {
         let latency_ms = self.get_latency_ms(input.settings);
+        // A larger proof would take longer than the other half waits for its batches, unless those are delayed.
+        let is_delayed = self.get_full_interval_ms(input) > self.get_usual_limit_ms(input.settings);
+        let part_count = if is_delayed { 1 } else { 2 * batch_count.min(capacity.idle_count) };
         CutSize {
-            preferred_work_ms: latency_ms * self.tuning.preferred_work_percent / 100,
+            preferred_work_ms: latency_ms * self.tuning.preferred_work_permille / 1000,
             max_work_ms: capacity.max_work_ms,
-            // A larger proof would take longer than the other half waits for its batches.
-            min_operation_count: input.waiting_count / 2 / batch_count.min(capacity.idle_count),
+            min_operation_count: input.waiting_count / part_count,
         }
     }
 
@@ -129,10 +133,7 @@ impl BatchPolicy {
         while let Some(batch) = self.pending.pop_front_if(|batch| batch.height <= height) {
             self.finalized_times_ms.push_back(now.monotonic_ms);
             if let Some(sample_ms) = batch.proof_ms.map(|proof_ms| now.since(proof_ms)) {
-                // A stall must not slow the batches that drain it.
-                let average_ms = (3 * self.certification_ms
-                    + sample_ms.min(2 * self.certification_ms + 100))
-                    / 4;
+                let average_ms = update_delay_average(self.certification_ms, sample_ms);
                 self.certification_ms = average_ms.min(2 * sample_ms);
             }
         }
@@ -180,8 +181,13 @@ impl BatchPolicy {
     }
 
     fn get_vote_delay_ms(&self, settings: Settings) -> u64 {
-        let timely_ms = self.get_latency_ms(settings) * self.tuning.timely_votes_percent / 100;
+        let timely_ms = self.get_latency_ms(settings) * self.tuning.timely_votes_permille / 1000;
         self.certification_ms.saturating_sub(timely_ms)
+    }
+
+    /// The longest interval while no slow voter holds up the quorum.
+    fn get_usual_limit_ms(&self, settings: Settings) -> u64 {
+        settings.batch_interval_ms * self.tuning.delayed_interval_percent / 100
     }
 
     /// Every batch costs the leader and the voters a fixed amount, so only the largest get the highest rate.
@@ -190,9 +196,17 @@ impl BatchPolicy {
         if input.waiting_count >= self.max_operation_count {
             return full_batch_interval_ms;
         }
+        // Rarer batches help a slow voter. If all votes are late, bytes are the limit, and they do not.
+        let lag_limit_ms = (input.quorum_lag_ms * self.tuning.quorum_lag_percent / 100)
+            .min(batch_interval_ms * self.tuning.max_interval_percent / 100);
         (self.get_vote_delay_ms(input.settings) * self.tuning.vote_delay_percent / 100)
-            .min(batch_interval_ms * self.tuning.max_interval_percent / 100)
+            .min(self.get_usual_limit_ms(input.settings).max(lag_limit_ms))
             .max(batch_interval_ms * self.tuning.preferred_interval_percent / 100)
             .max(full_batch_interval_ms)
     }
+}
+
+/// Limits `sample_ms`, because a stall must not slow the batches that drain it.
+pub fn update_delay_average(average_ms: u64, sample_ms: u64) -> u64 {
+    (3 * average_ms + sample_ms.min(2 * average_ms + 100)) / 4
 }

@@ -1,32 +1,53 @@
 //! The redundancy of the leader's broadcasts follows the loss that followers report (rule B2).
 
 use silverbrook_broadcast::Redundancy;
-use silverbrook_types::{SignerSet, Term, Time, ValidatorIndex};
+use silverbrook_types::{SignerSet, Time, ValidatorIndex};
 
-/// Full redundancy lasts this long after a loss.
-const FULL_PERIOD_MS: u64 = 60_000;
-/// A successor starts with it for this long, because what removed a leader has often removed relays.
-const INITIAL_PERIOD_MS: u64 = 5000;
-/// A loss is reports from more than one validator in this many within `REPORT_WINDOW_MS`. Fewer get
-/// what they miss by pulls.
-const REPORTER_DIVISOR: usize = 10;
-const REPORT_WINDOW_MS: u64 = 250;
+use crate::PacingTuning;
 
-#[derive(Default)]
 pub struct RedundancyController {
-    full_until_ms: u64,
+    tuning: PacingTuning,
+    inherited_until_ms: u64,
+    /// The end of the last period of full redundancy after a loss.
+    full_until_ms: Option<u64>,
+    /// From this time, that period ends once the relays that may have caused it are unusable.
+    early_end_ms: Option<u64>,
     reporters: SignerSet,
     window_start_ms: u64,
 }
 
 impl RedundancyController {
-    pub fn new(now: Time, term: Term) -> Self {
-        let full_until_ms = if term > Term(0) { now.monotonic_ms + INITIAL_PERIOD_MS } else { 0 };
-        Self { full_until_ms, ..Self::default() }
+    pub fn new(tuning: PacingTuning) -> Self {
+        let (full_until_ms, early_end_ms, reporters) = Default::default();
+        Self {
+            tuning,
+            inherited_until_ms: 0,
+            full_until_ms,
+            early_end_ms,
+            reporters,
+            window_start_ms: 0,
+        }
     }
 
     pub fn get_redundancy(&self, now: Time) -> Redundancy {
-        if now.monotonic_ms < self.full_until_ms { Redundancy::Full } else { Redundancy::Low }
+        let is_full =
+            now.monotonic_ms < self.inherited_until_ms.max(self.full_until_ms.unwrap_or(0));
+        if is_full { Redundancy::Full } else { Redundancy::Low }
+    }
+
+    /// The previous leader needed full redundancy.
+    pub fn inherit_redundancy(&mut self, now: Time) {
+        self.inherited_until_ms = now.monotonic_ms + self.tuning.min_full_code_ms;
+    }
+
+    /// Validators that have crashed or are paused are no longer chosen as relays.
+    pub fn observe_links(&mut self, now: Time, usable_count: usize, validator_count: usize) {
+        let is_explained =
+            self.is_widespread(validator_count.saturating_sub(usable_count), validator_count);
+        if self.early_end_ms.take_if(|end_ms| is_explained && now.monotonic_ms >= *end_ms).is_some()
+        {
+            self.full_until_ms = self.full_until_ms.min(Some(now.monotonic_ms));
+        }
     }
 
     /// Returns whether the redundancy has risen, so that uncertified payloads are to be sent again.
@@ -36,15 +57,23 @@ impl RedundancyController {
         reporter: ValidatorIndex,
         validator_count: usize,
     ) -> bool {
-        if now.since(self.window_start_ms) > REPORT_WINDOW_MS {
+        let PacingTuning { loss_window_ms, min_full_code_ms, max_full_code_ms, .. } = self.tuning;
+        if now.since(self.window_start_ms) > loss_window_ms {
             (self.reporters, self.window_start_ms) = (SignerSet::default(), now.monotonic_ms);
         }
         self.reporters.insert(reporter);
         let has_risen = self.get_redundancy(now) == Redundancy::Low
-            && self.reporters.count_signers() > validator_count / REPORTER_DIVISOR;
+            && self.is_widespread(self.reporters.count_signers(), validator_count);
         if has_risen {
-            self.full_until_ms = now.monotonic_ms + FULL_PERIOD_MS;
+            let is_first =
+                self.full_until_ms.is_none_or(|end_ms| now.since(end_ms) >= max_full_code_ms);
+            self.early_end_ms = is_first.then_some(now.monotonic_ms + min_full_code_ms);
+            self.full_until_ms = Some(now.monotonic_ms + max_full_code_ms);
         }
         has_risen
+    }
+
+    fn is_widespread(&self, count: usize, validator_count: usize) -> bool {
+        count > validator_count * self.tuning.loss_percent / 100
     }
 }

@@ -7,15 +7,18 @@ use serde::Deserialize;
 #[serde(default, deny_unknown_fields)]
 pub struct PacingTuning {
     /// O5: the preferred work of a batch, as a share of `B`.
-    pub preferred_work_percent: u64,
+    pub preferred_work_permille: u64,
     /// O5: batches of the preferred work follow each other at this share of `I`.
     pub preferred_interval_percent: u64,
     /// O5: after a pause, this many full batches may be cut at once.
     pub burst_count: u64,
     /// O5: votes are delayed by the time from a proof to its certificate that exceeds this share of `B`.
-    pub timely_votes_percent: u64,
+    pub timely_votes_permille: u64,
     /// O5: batches are this share of that delay apart, and at most the second share of `I`.
     pub vote_delay_percent: u64,
+    pub delayed_interval_percent: u64,
+    /// O5: that limit rises to this share of a QC's wait for its slowest voter, up to the second share of `I`.
+    pub quorum_lag_percent: u64,
     pub max_interval_percent: u64,
     /// O5: this many batches may always lack a certificate.
     pub min_window: usize,
@@ -23,20 +26,45 @@ pub struct PacingTuning {
     /// `B` to the second.
     pub min_window_percent: u64,
     pub max_window_percent: u64,
+    /// O6: up to this share of the validators are slow voters, if their votes trail the median by this on average.
+    pub slow_voter_percent: usize,
+    pub slow_vote_ms: u64,
+    /// O6: a validator trails while its response delay exceeds this, and this multiple of the median.
+    pub trailing_delay_ms: u64,
+    pub trailing_delay_factor: u64,
+    /// B2: a loss is reports from over this share of the validators within this window.
+    pub loss_percent: usize,
+    pub loss_window_ms: u64,
+    /// B2: the shortest and the longest period of the full code.
+    pub min_full_code_ms: u64,
+    pub max_full_code_ms: u64,
+    /// V3: the provers of one attempt get copies of this many operations in all, and at least one copy.
+    pub max_copied_operations: usize,
 }
 
 impl Default for PacingTuning {
     fn default() -> Self {
         Self {
-            preferred_work_percent: 13,
+            preferred_work_permille: 125,
             preferred_interval_percent: 75,
             burst_count: 4,
-            timely_votes_percent: 17,
+            timely_votes_permille: 166,
             vote_delay_percent: 80,
-            max_interval_percent: 200,
+            delayed_interval_percent: 200,
+            quorum_lag_percent: 150,
+            max_interval_percent: 400,
             min_window: 8,
             min_window_percent: 25,
             max_window_percent: 160,
+            slow_voter_percent: 6,
+            slow_vote_ms: 20,
+            trailing_delay_ms: 100,
+            trailing_delay_factor: 2,
+            loss_percent: 10,
+            loss_window_ms: 250,
+            min_full_code_ms: 4000,
+            max_full_code_ms: 60_000,
+            max_copied_operations: 8192,
         }
     }
 }

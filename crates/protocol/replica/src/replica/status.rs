@@ -8,12 +8,15 @@ use silverbrook_types::{Height, Round, Term, ValidatorIndex};
 
 use super::Replica;
 use crate::ComplaintReason;
+use crate::leader::LARGE_COMMITTEE_SIZE;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Status {
     pub phase: Phase,
     /// Whether the validator has heard from a quorum and has caught up, so that it may serve reads.
     pub is_ready: bool,
+    /// Rule O6: whether it responds so slowly that it leaves optional work to others.
+    pub is_trailing: bool,
     pub term: Term,
     pub leader: ValidatorIndex,
     /// The validators' common value, without its growth after failed terms.
@@ -82,6 +85,7 @@ impl Replica {
                 silverbrook_consensus::Phase::Active => Phase::Active,
             },
             is_ready: self.is_ready(),
+            is_trailing: self.is_trailing,
             term: self.shared.consensus.get_term(),
             leader: self.shared.consensus.get_leader(0),
             leader_timeout_ms: self.shared.settings.leader_timeout_ms,
@@ -125,7 +129,11 @@ impl Replica {
 
     /// Weaker than readiness, because a certified height that has lost its proof needs a new one.
     pub(super) fn can_prove(&self) -> bool {
-        self.boot_height.is_some_and(|height| self.shared.batches.get_tip().height >= height)
+        // Rule O6. A small committee may have no other prover.
+        let is_spared =
+            self.is_trailing && self.shared.context.committee.size() >= LARGE_COMMITTEE_SIZE;
+        !is_spared
+            && self.boot_height.is_some_and(|height| self.shared.batches.get_tip().height >= height)
     }
 
     fn count_pending_operations(&self) -> usize {

@@ -135,8 +135,8 @@ fn v4_proofs_of_one_height_replace_each_other_and_count_as_unused() {
     for &batch in &siblings {
         assignments.insert_assignment(batch);
         let mut started_ids = Vec::new();
-        assignments.start_waiting(create_time(0), 300, |id| {
-            started_ids.push(id);
+        assignments.start_waiting(create_time(0), 300, |batch| {
+            started_ids.push(batch.id);
             true
         });
         for batch_id in started_ids {

@@ -73,7 +73,7 @@ fn b2_follower_reports_neither_slow_shards_nor_a_complete_payload() {
 
 #[test]
 fn b2_widespread_loss_raises_the_redundancy_once_and_temporarily() {
-    let mut controller = RedundancyController::default();
+    let mut controller = RedundancyController::new(Default::default());
     let rises = (0..400)
         .filter(|&index| controller.record_report(create_time(0), ValidatorIndex(index), 400));
     assert_eq!(rises.collect::<Vec<_>>(), [40]);
@@ -82,18 +82,34 @@ fn b2_widespread_loss_raises_the_redundancy_once_and_temporarily() {
 }
 
 #[test]
-fn b2_only_a_successor_starts_with_full_redundancy() {
-    for (term, time_ms, expected) in
-        [(0, 0, Redundancy::Low), (1, 4999, Redundancy::Full), (1, 5000, Redundancy::Low)]
-    {
-        let controller = RedundancyController::new(create_time(0), silverbrook_types::Term(term));
-        assert_eq!(controller.get_redundancy(create_time(time_ms)), expected);
-    }
+fn b2_full_redundancy_ends_early_only_once_and_if_many_peers_are_unusable() {
+    let mut controller = RedundancyController::new(Default::default());
+    let losses = [(0, 267), (5000, 267), (125_000, 400), (245_000, 267)];
+    let periods_ms = losses.map(|(start_ms, usable_count)| {
+        for index in 0..41 {
+            controller.record_report(create_time(start_ms), ValidatorIndex(index), 400);
+        }
+        (0..).find(|elapsed_ms| {
+            let now = create_time(start_ms + elapsed_ms);
+            controller.observe_links(now, usable_count, 400);
+            controller.get_redundancy(now) == Redundancy::Low
+        })
+    });
+    assert_eq!(periods_ms, [4000, 60_000, 60_000, 4000].map(Some));
+}
+
+#[test]
+fn b2_successor_starts_with_full_redundancy_only_briefly_and_if_it_inherits_that() {
+    let mut controller = RedundancyController::new(Default::default());
+    assert_eq!(controller.get_redundancy(create_time(0)), Redundancy::Low);
+    controller.inherit_redundancy(create_time(0));
+    let actual = [3999, 4000].map(|time_ms| controller.get_redundancy(create_time(time_ms)));
+    assert_eq!(actual, [Redundancy::Full, Redundancy::Low]);
 }
 
 #[test]
 fn b2_repeated_or_sporadic_reports_do_not_raise_the_redundancy() {
-    let mut controller = RedundancyController::default();
+    let mut controller = RedundancyController::new(Default::default());
     let reports = (0..400).map(|_| 0).chain(0..400);
     for index in reports {
         assert!(!controller.record_report(

@@ -11,6 +11,7 @@ mod penalties;
 mod pending_changes;
 mod prover_scheduler;
 mod settings;
+mod slow_voters;
 
 use silverbrook_types::{BatchId, BatchRef, Committee, Digest, Height, Time, ValidatorIndex};
 
@@ -23,7 +24,7 @@ const SETTINGS: Settings = Settings {
     batch_interval_ms: 60,
     full_batch_interval_ms: 30,
     vote_interval_ms: 28,
-    max_unproved_count: 32,
+    max_unproved_count: 64,
     waste_interval_ms: 960,
     fair_share: 160,
     total_share: 64_000,

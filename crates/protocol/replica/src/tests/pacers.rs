@@ -4,6 +4,7 @@ use super::*;
 use crate::Config;
 use crate::leader::batch_policy::{BatchPolicy, Permit, PolicyInput};
 use crate::leader::outage::OutageDetector;
+use crate::leader::prover_scheduler::ProverCapacity;
 use crate::vote_pacer::VotePacer;
 
 const MAX_COUNT: usize = 16_384;
@@ -14,6 +15,7 @@ fn create_input(waiting_count: usize) -> PolicyInput {
         finalized_height: Height(0),
         tip_height: Height(1000),
         waiting_count,
+        quorum_lag_ms: 0,
     }
 }
 
@@ -53,6 +55,20 @@ fn o5_slow_votes_delay_only_batches_that_can_grow() {
         cases.map(|(time_ms, count)| count_cuts(&mut policy, 40_000 + time_ms, count)),
         [9, 12, 37]
     );
+}
+
+#[test]
+fn o5_slow_voter_makes_batches_rarer_and_larger_up_to_a_limit() {
+    let capacity = ProverCapacity { max_work_ms: 500, idle_count: 8 };
+    for (quorum_lag_ms, expected) in [(0, (120, 3000)), (100, (150, 6000)), (1000, (240, 6000))] {
+        let mut policy = BatchPolicy::new(&Config::default());
+        finalize_batches(&mut policy, 1000, 1..40, 800);
+        let (now, input) = (create_time(1000), PolicyInput { quorum_lag_ms, ..create_input(10) });
+        policy.record_cut(now, input);
+        assert_eq!(policy.get_permit(now, input), Permit::After { delay_ms: expected.0 });
+        let size = policy.choose_size(PolicyInput { waiting_count: 6000, ..input }, 1, capacity);
+        assert_eq!(size.min_operation_count, expected.1);
+    }
 }
 
 #[test]

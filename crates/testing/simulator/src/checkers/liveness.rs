@@ -203,7 +203,8 @@ impl Simulation<'_> {
     }
 
     pub fn finish_report(&mut self) {
-        (0..self.clients.requests.len()).for_each(|index| _ = self.resolve_request(index, u64::MAX));
+        (0..self.clients.requests.len())
+            .for_each(|index| _ = self.resolve_request(index, u64::MAX));
         let statuses = self.list_statuses();
         let is_banned = |validator: &ValidatorIndex| {
             statuses.iter().any(|(_, status)| status.banned_validators.contains(validator))

@@ -17,5 +17,6 @@ mod planted_bugs;
 mod provers;
 mod reports;
 mod review;
+mod steal;
 mod support;
 mod timestamps;

@@ -16,8 +16,9 @@ use silverbrook_aggregation::{
 };
 use silverbrook_network::{Event, Inbox, Lane, Network};
 use silverbrook_peers::PeerTable;
+use silverbrook_replica::Status;
 use silverbrook_selector::{MAX_RANGE_PROOF_BYTES, MAX_STEP_RANGES};
-use silverbrook_stark::preemption::set_preemptible_until;
+use silverbrook_stark::preemption::{UrgentProof, set_preemptible_until};
 use silverbrook_storage::Storage;
 use silverbrook_types::limits::MAX_MESSAGE_BYTES;
 use silverbrook_types::{Height, ValidatorIndex, encode};
@@ -88,6 +89,8 @@ struct Service {
     inherited_timestamp_ms: Option<u64>,
     /// When the last job ended, while its proving keys are still cached.
     idle_since: Option<Instant>,
+    /// Present while the scheduler yields. It pauses a job as a batch proof does.
+    pause: Option<UrgentProof>,
     job_sender: Sender<JobResult>,
     job_results: Receiver<JobResult>,
     waker: Waker,
@@ -149,6 +152,7 @@ fn run_scheduler(handles: Arc<Handles>, inbox: &mut Inbox) -> Result<(), NodeErr
         initial_head,
         inherited_timestamp_ms: None,
         idle_since: None,
+        pause: None,
         job_sender,
         job_results,
         waker: waker.clone(),
@@ -181,7 +185,12 @@ impl Service {
         let Self { handles, history, scheduler, .. } = self;
         let now_ms = get_time(handles.started_at).monotonic_ms;
         let head = handles.finalized_head.borrow().height;
-        let certified_height = handles.replica_view.read().status.certified_height;
+        let Status { certified_height, is_trailing, .. } = handles.replica_view.read().status;
+        scheduler.set_trailing(is_trailing);
+        let pause = self.pause.take();
+        if scheduler.is_yielding(now_ms) {
+            self.pause = pause.or_else(|| Some(UrgentProof::start()));
+        }
         scheduler.handle_head(
             now_ms,
             history.get_position(head),

@@ -1,0 +1,50 @@
+//! A third of the validators fail on machines with the test bed's CPU steal, so that every certificate
+//! waits for the slowest honest one. All times are simulated.
+
+use silverbrook_adversary::Kind;
+use silverbrook_simulator::{Case, CaseOptions};
+
+use crate::support::check_seeds;
+
+const ONSET_MS: u64 = 4000;
+/// A request is settled if it was created this long after the onset, and after the last faulty leader was replaced.
+const SETTLING_MS: u64 = 5000;
+
+/// Gate G2, and the limit of the settled p99.
+fn check_case(case: Case, faulty_leaders: usize, max_p99_ms: u64) {
+    let options = CaseOptions {
+        steal: Some(100),
+        large_machines: Some(24),
+        library_clients: true,
+        requests: 100,
+        onset: (ONSET_MS / 1000) as u16,
+        duration: 10,
+        faulty_leaders,
+        ..CaseOptions::new(67)
+    };
+    check_seeds(
+        6,
+        |seed| case.create_scenario(&options, seed),
+        |_, report| {
+            let start_ms = report.term_starts_ms.last().unwrap_or(&ONSET_MS) + SETTLING_MS;
+            let p99_ms = report.get_period_percentile_ms(start_ms.., 99);
+            println!("the settled p99 is {p99_ms} ms");
+            report.honest_replacement_count == 0 && p99_ms <= max_p99_ms
+        },
+    );
+}
+
+#[test]
+fn crashed_third_leaves_a_settled_p99_within_one_and_a_half_seconds() {
+    check_case(Case::Crash, 1, 1500);
+}
+
+#[test]
+fn third_that_sends_junk_proofs_leaves_a_settled_p99_within_one_and_a_half_seconds() {
+    check_case(Case::Attack(Kind::JunkProofs), 1, 1500);
+}
+
+#[test]
+fn colluding_third_leaves_an_honest_leader_a_settled_p99_within_two_seconds() {
+    check_case(Case::Attack(Kind::Colluding), 0, 2000);
+}
