@@ -5,8 +5,8 @@ use std::fmt::Write;
 use itertools::Itertools;
 use silverbrook_types::limits::ADMIN_KEY_NOTICE_MS;
 use silverbrook_types::{
-    Action, Authority, EpochDescriptor, MemberIndex, NewMember, NewValidatorKey, QuotaChange,
-    TimeRepair, ValidatorIndex, decode_kept_seals,
+    Action, Authority, CertifiedSeal, EpochDescriptor, MemberIndex, NewMember, NewValidatorKey,
+    QuotaChange, TimeRepair, ValidatorIndex, decode_kept_seals,
 };
 
 use crate::change_file::ChangeFile;
@@ -162,16 +162,26 @@ fn describe_membership(
                 .into()
         }
     };
-    for link in decode_kept_seals(encoded_seals).unwrap_or_default() {
+    for link in flatten_seals(decode_kept_seals(encoded_seals).unwrap_or_default()) {
         let members = link.seal.iterate_actions().filter_map(Action::get_member).unique();
-        _ = write!(
-            text,
-            "\n  - Keep the changes of keys and status in the discarded seal at height {}, for [{}].",
-            link.header().height,
-            members.map(name_member).join(", ")
-        );
+        let names = members.map(name_member).join(", ");
+        if !names.is_empty() {
+            _ = write!(
+                text,
+                "\n  - Keep the changes of keys and status in the discarded seal at height {}, for [{names}].",
+                link.header().height,
+            );
+        }
     }
     text
+}
+
+/// Inserts before each restart in `seals` the seals that it keeps. Decoding has bounded their depth.
+fn flatten_seals(seals: Vec<CertifiedSeal>) -> Vec<CertifiedSeal> {
+    let groups = seals.into_iter().flat_map(|link| {
+        flatten_seals(link.decode_kept_seals().unwrap_or_default()).into_iter().chain([link])
+    });
+    groups.collect()
 }
 
 /// Nothing binds these keys together, so the proposer could have replaced any that is not shown.
