@@ -12,26 +12,26 @@ use silverbrook_types::{
 
 use crate::{KeptHistory, KnownChain, Refusal, Restart};
 
-/// Fails if `restart` keeps fewer changes than one of `chains` offers, or leaves a transfer key in force
-/// that one of them has retired.
+/// Fails if one of `chains` offers later or more changes than `restart` keeps, or has retired a transfer
+/// key that `restart` leaves in force.
 pub fn check_key_changes(restart: &Restart, chains: &[KnownChain]) -> Result<(), Refusal> {
     let Restart { history, kept_seals, .. } = restart;
     let next = restart.derive_descriptor(history.get_last_header().timestamp_ms)?;
     let is_omitted = |chain: &&KnownChain| {
-        count_changes(&list_later_seals(history, &chain.epochs)) > count_changes(kept_seals)
+        compute_rank(&list_later_seals(history, &chain.epochs)) > compute_rank(kept_seals)
             || !list_revocations(history, kept_seals, &next, &chain.epochs).is_empty()
     };
     let omitted = chains.iter().filter(is_omitted).cloned().collect_vec();
     if omitted.is_empty() { Ok(()) } else { Err(Refusal::OmittedKeyChanges(omitted)) }
 }
 
-/// The continuation of the kept chain that has the most changes.
+/// The continuation of the kept chain that has the greatest rank.
 pub(crate) fn select_kept_seals(
     history: &KeptHistory,
     chains: &[KnownChain],
 ) -> Vec<CertifiedSeal> {
     let continuations = chains.iter().map(|chain| list_later_seals(history, &chain.epochs));
-    continuations.max_by_key(|seals| count_changes(seals)).unwrap_or_default()
+    continuations.max_by_key(|seals| compute_rank(seals)).unwrap_or_default()
 }
 
 /// The actions that stop the transfer keys of `next` that `epochs` has retired.
@@ -105,15 +105,37 @@ fn list_later_seals(history: &KeptHistory, epochs: &EpochHistory) -> Vec<Certifi
     chain.0
 }
 
-/// The number of actions that change a member's record.
+/// Orders the continuations of one chain. The changes since the latest restart were in force at the halt,
+/// so they outrank any number of changes that this restart has dropped.
+fn compute_rank(seals: &[CertifiedSeal]) -> (Option<u64>, usize) {
+    (find_last_restart_time_ms(seals, None), count_changes(seals))
+}
+
+/// When the last restart was proposed that includes or precedes a change in `seals`. `restart_time_ms` is
+/// that of the last restart before them. A kept seal precedes the restart that keeps it.
+fn find_last_restart_time_ms(
+    seals: &[CertifiedSeal],
+    mut restart_time_ms: Option<u64>,
+) -> Option<u64> {
+    let times = seals.iter().map(|link| {
+        let kept_time_ms = find_last_restart_time_ms(&list_kept_seals(link), restart_time_ms);
+        let restart = link.seal.find_binding_restart();
+        restart_time_ms = restart.and_then(|it| it.find_restart_time_ms()).or(restart_time_ms);
+        kept_time_ms.max(restart_time_ms.filter(|_| count_own_changes(link) > 0))
+    });
+    times.max().flatten()
+}
+
+/// Includes the changes of the seals that restarts among `seals` keep.
 fn count_changes(seals: &[CertifiedSeal]) -> usize {
+    seals.iter().map(|link| count_own_changes(link) + count_changes(&list_kept_seals(link))).sum()
+}
+
+/// The number of actions that change a member's record.
+fn count_own_changes(link: &CertifiedSeal) -> usize {
     let is_member_change =
         |action: &&Action| action.get_member().is_some() && !matches!(action, Action::SetQuota(_));
-    let counts = seals.iter().map(|link| {
-        link.seal.iterate_actions().filter(is_member_change).count()
-            + count_changes(&list_kept_seals(link))
-    });
-    counts.sum()
+    link.seal.iterate_actions().filter(is_member_change).count()
 }
 
 /// `link` is verified, so its kept seals decode.

@@ -5,8 +5,8 @@ use std::fs;
 use serde_json::Value;
 
 use super::restart::{
-    format_approval, format_installation, format_proposal, install_restart_with, propose_restart,
-    submit_proposal,
+    delete_data_directories, format_approval, format_config_path, format_installation,
+    format_proposal, install_restart_with, propose_restart, submit_proposal,
 };
 use super::restart_evidence::{
     complete_restart, halt_ledger, list_profile_caches, start_with_backup,
@@ -109,4 +109,40 @@ fn second_restart_revokes_a_key_that_a_discarded_branch_has_retired() {
     (0..3).for_each(|index| wait_until_voting(&workspace, devnet.get_field(index, "api_url")));
     assert!(list_members(&workspace)[2]["transfer_key"].is_null());
     expect_refused_transfer(&workspace, &thief);
+}
+
+/// The first restart drops two changes of the absent member 3. One other change follows it.
+#[test]
+fn second_restart_prefers_the_changes_in_force_to_more_that_the_first_has_dropped() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let (mut devnet, _) = start_with_backup(&workspace);
+    let thief = create_profile(&workspace, &devnet, "thief", 3);
+    (0..2).for_each(|_| drop(rotate_key(&workspace, 3, "transfer")));
+    lose_later_heights(&workspace, &devnet);
+    propose_restart(&workspace, 0);
+    complete_restart(&workspace, &mut devnet, "");
+    submit_transfer(&workspace, 0, "");
+    rotate_key(&workspace, 1, "admin");
+    let expected = list_members(&workspace);
+
+    (0..3).for_each(|_| drop(devnet.stop_restarted_validator()));
+    delete_data_directories(&devnet, &[0, 1, 2]);
+    for config in (0..3).map(format_config_path) {
+        workspace.expect_json(0, &format!("backup restore --config {config} --backup old-backup"));
+    }
+    list_profile_caches(&workspace, &devnet).iter().for_each(|path| _ = fs::remove_file(path));
+    let [in_force, dropped] = [1, 3].map(|member| {
+        format!("net/validator-{member}/key-changes-{:.16}", devnet.get_genesis_root())
+    });
+    let proposal = format!("{} --key-changes {in_force} {dropped}", format_proposal(0));
+    let description = workspace.run_command(&proposal).stderr;
+    let kept_lines = Vec::from_iter(description.lines().filter(|line| line.contains("Keep the")));
+    assert!(matches!(kept_lines[..], [line] if line.contains("[member 1 ")), "{description}");
+    workspace.expect_json(0, &format!("{} {CONSENT}", format_approval(3)));
+    complete_restart(&workspace, &mut devnet, CONSENT);
+
+    submit_transfer(&workspace, 0, "");
+    assert_eq!(list_members(&workspace)[1], expected[1]);
+    let transfer = format!("transfer {thief} --from 3 --to 7 --amount 5 --timeout 300");
+    workspace.expect_error(2, &transfer, "key");
 }
