@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use itertools::Itertools;
 use serde_json::json;
-use silverbrook_cli_support::error::InputError;
+use silverbrook_cli_support::error::{InputError, ensure_input};
 use silverbrook_cli_support::files::{list_json_files, print_json, read_json};
 use silverbrook_cli_support::session::{LedgerArguments, Session};
 use silverbrook_types::{Action, Authority, EpochDescriptor, ValidatorIndex};
@@ -72,8 +72,8 @@ pub struct ApplyArguments {
     approvals: Vec<PathBuf>,
     #[command(flatten)]
     restart: RestartArguments,
-    /// For a restart: this validator does not wait for these validators, and its member accepts the loss of any saved height that only they hold. Each member that has lost its voting record gives it, for each restart
-    #[arg(long, value_name = "INDEX", value_delimiter = ',', requires = "config")]
+    /// For a restart: this validator does not wait for these validators, and its member accepts the loss of any saved height that only they hold. Each member that has lost its voting record gives it, for each restart. For a new rules version: these validators need not be upgraded
+    #[arg(long, value_name = "INDEX", value_delimiter = ',')]
     without_validator: Vec<ValidatorIndex>,
     #[command(flatten)]
     submission: SubmissionArguments,
@@ -148,6 +148,12 @@ impl ApplyArguments {
                 &step.install_restart(&self.without_validator, read_approvals).await?,
             );
         }
+        let is_rules_change = |action: &Action| matches!(action, Action::SetRulesVersion { .. });
+        ensure_input!(
+            self.without_validator.is_empty()
+                || change.proposal.actions.iter().any(is_rules_change),
+            "--without-validator needs a restart with --config, or a change of the rules version"
+        );
         let collect_approvals = |descriptor| {
             read_approvals(descriptor).map(|files| select_approvals(&change, descriptor, &files))
         };
@@ -160,7 +166,11 @@ impl ApplyArguments {
             Some(applied) => applied,
             None => {
                 self.submission
-                    .submit_change(&session.client, &collect_approvals(&latest.descriptor)?)
+                    .submit_change(
+                        &session.client,
+                        &collect_approvals(&latest.descriptor)?,
+                        &self.without_validator,
+                    )
                     .await?
             }
         };

@@ -121,7 +121,10 @@ fn describe_action(
             format!("Set {setting} to {value} on every validator.")
         }
         Action::SetRulesVersion { version } => {
-            format!("Switch to rules version {version}. A validator whose release lacks it stops.")
+            format!(
+                "Switch to rules version {version}, which cannot be undone. A validator whose release \
+                 lacks it stops, and such a gateway, command or auditor can no longer read the ledger."
+            )
         }
         Action::SwitchCircuit => {
             "Prove all later heights with circuit 2. This cannot be undone.".into()

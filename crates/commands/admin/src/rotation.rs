@@ -193,7 +193,7 @@ impl OwnChangeArguments {
             latest.descriptor.get_member(member)?,
         )?;
         let approved = select_approvals(&change, &latest.descriptor, &[approval]);
-        let result = self.submission.submit_change(&session.client, &approved).await;
+        let result = self.submission.submit_change(&session.client, &approved, &[]).await;
         record_sealed_change(session, &change.proposal, &[&files.admin, key_path]);
         result.map(Some)
     }

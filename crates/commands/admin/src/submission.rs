@@ -49,6 +49,7 @@ impl SubmissionArguments {
         self,
         client: &Client,
         change: &ApprovedChange,
+        excluded_validators: &[ValidatorIndex],
     ) -> anyhow::Result<AppliedChange> {
         let (latest, now_ms, deadline) = (
             client.epochs().get_latest(),
@@ -62,10 +63,11 @@ impl SubmissionArguments {
         if !latest.committee.validators().eq(next_validators)
             || latest.descriptor.rules_version != next.rules_version
         {
-            check_working_quorum(
-                &next,
-                &fetch_statuses(client, latest.committee.validators()).await,
-            )?;
+            let statuses = fetch_statuses(client, latest.committee.validators()).await;
+            check_working_quorum(&next, &statuses)?;
+            if latest.descriptor.rules_version != next.rules_version {
+                check_upgraded(&next, &statuses, excluded_validators)?;
+            }
         }
         let mut last_error = None;
         // A stolen key is retired without waiting for the status of its validator.
@@ -168,6 +170,29 @@ fn check_working_quorum(
         next.rules_version,
         working.len(),
         others.iter().join(", ")
+    );
+    Ok(())
+}
+
+/// With a bare quorum of upgraded validators, one fault after the seal would halt the ledger.
+fn check_upgraded(
+    next: &EpochDescriptor,
+    statuses: &BTreeMap<ValidatorIndex, NodeStatus>,
+    excluded_validators: &[ValidatorIndex],
+) -> anyhow::Result<()> {
+    let is_outdated = |validator: &ValidatorIndex| {
+        !excluded_validators.contains(validator)
+            && statuses
+                .get(validator)
+                .is_none_or(|status| status.max_rules_version < next.rules_version)
+    };
+    let outdated =
+        next.iterate_validators().map(|(validator, _)| validator).filter(is_outdated).join(",");
+    ensure!(
+        outdated.is_empty(),
+        "the change was not sent, because these validators are unreachable or lack rules version {}: \
+         {outdated}. Upgrade them, or give --without-validator {outdated} to continue without their votes",
+        next.rules_version
     );
     Ok(())
 }

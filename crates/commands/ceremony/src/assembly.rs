@@ -27,10 +27,11 @@ pub fn assemble_descriptor(
     }
     // Contributions of releases 1 and 2 have no admin keys, and still yield the same genesis root.
     let circuit = if admin_keys.is_empty() { Circuit::V1 } else { Circuit::default() };
+    let rules_version = declarations.iter().map(|it| it.rules_version.unwrap_or(1)).min();
     Ok(GenesisDescriptor {
         launch_nonce,
         admin_keys,
-        ..create_descriptor(circuit, members, accounts)?
+        ..create_descriptor(circuit, rules_version, members, accounts)?
     })
 }
 

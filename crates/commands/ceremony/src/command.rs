@@ -15,6 +15,7 @@ use silverbrook_cli_support::keys::{
 };
 use silverbrook_cli_support::table::accounts::read_accounts;
 use silverbrook_types::limits::MAX_MEMBERS;
+use silverbrook_types::limits::RULES_VERSION;
 use silverbrook_types::{
     AdminKey, Digest, GenesisRoot, Member, MemberIndex, TransferKey, ValidatorKeys,
 };
@@ -59,6 +60,10 @@ pub struct ContributeArguments {
     /// Accounts that the member may open after genesis
     #[arg(long, value_name = "COUNT", default_value_t = DEFAULT_ACCOUNT_QUOTA)]
     account_quota: u32,
+    /// The version of the ledger rules. The ledger gets the least one that a member gives
+    #[arg(long, value_name = "VERSION", default_value_t = RULES_VERSION,
+        value_parser = clap::value_parser!(u16).range(1..=i64::from(RULES_VERSION)))]
+    rules_version: u16,
 }
 
 #[derive(clap::Args)]
@@ -105,7 +110,7 @@ impl Arguments {
 
 impl ContributeArguments {
     fn run(self) -> anyhow::Result<()> {
-        let Self { dir, index, name, api_url, peer_address, account_quota } = self;
+        let Self { dir, index, name, api_url, peer_address, account_quota, rules_version } = self;
         std::fs::create_dir_all(&dir).with_input_context(dir.display())?;
         let path = dir.join("contribution.json");
         if path.exists() {
@@ -132,6 +137,7 @@ impl ContributeArguments {
                 peer_address,
                 launch_nonce,
                 admin_key: Some(admin_key.get_public_key()),
+                rules_version: Some(rules_version),
             },
             &keys,
             &transfer_key,

@@ -44,6 +44,10 @@ pub struct Declaration {
     #[borsh(skip)]
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub admin_key: Option<Ed25519PublicKey>,
+    /// The ledger gets the least one of all declarations. Absent means 1, as in earlier releases.
+    #[borsh(skip)]
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub rules_version: Option<u16>,
 }
 
 /// Verifies each contribution and their consistency, and returns them in index order.
@@ -158,6 +162,9 @@ impl Declaration {
     pub(crate) fn compute_digest(&self) -> Digest {
         const DOMAIN: &str = "genesis contribution";
         match self.launch_nonce {
+            nonce if let Some(version) = self.rules_version => {
+                Digest::compute(DOMAIN, &(FormatVersion, self, nonce, self.admin_key, version))
+            }
             nonce if let Some(key) = self.admin_key => {
                 Digest::compute(DOMAIN, &(FormatVersion, self, nonce, key))
             }
@@ -199,6 +206,7 @@ mod tests {
             peer_address: format!("127.0.0.1:2{validator_seed}{transfer_seed}"),
             launch_nonce: Some(Digest([validator_seed; 32])),
             admin_key: None,
+            rules_version: None,
         };
         edit(&mut declaration);
         Contribution::new(declaration, &keys, &transfer_key)
@@ -209,6 +217,22 @@ mod tests {
         let contributions = [1, 0].map(|i| create_contribution(i, i as u8, i as u8, |_| {}));
         let checked = check_contributions(contributions.to_vec()).unwrap();
         assert_eq!(checked[0].declaration.member.name, "m00");
+    }
+
+    #[test]
+    fn ledger_gets_the_least_rules_version_that_a_member_has_signed() {
+        let mut contribution = create_contribution(0, 0, 0, |it| it.rules_version = Some(2));
+        assert!(contribution.verify().is_ok());
+        let admin_key = Some(contribution.declaration.member.transfer_key);
+        let latest = Declaration { admin_key, ..contribution.declaration.clone() };
+        let earlier = Declaration { rules_version: None, ..latest.clone() };
+        let accounts = [Account { owner: MemberIndex(0), balance: Amount(1) }];
+        for (second, expected) in [(latest.clone(), 2), (earlier, 1)] {
+            let genesis = assemble_descriptor(&[latest.clone(), second], &accounts).unwrap();
+            assert_eq!(genesis.rules_version, expected);
+        }
+        contribution.declaration.rules_version = None;
+        assert!(contribution.verify().is_err());
     }
 
     #[test]

@@ -23,12 +23,14 @@ pub struct GenesisDirectory(pub PathBuf);
 /// Commits to `accounts`, whose balances sum to at most `MAX_SUPPLY`.
 pub fn create_descriptor(
     circuit: Circuit,
+    rules_version: Option<u16>,
     members: Vec<Member>,
     accounts: &[Account],
 ) -> Result<GenesisDescriptor, InputError> {
     let quotas = members.iter().map(|member| member.account_quota).collect();
     let state = State::new(accounts.to_vec(), quotas).with_input_context("genesis")?;
-    let descriptor = state.describe_genesis(members, circuit.get_proof_parameters());
+    let mut descriptor = state.describe_genesis(members, circuit.get_proof_parameters());
+    descriptor.rules_version = rules_version.unwrap_or(descriptor.rules_version);
     descriptor.validate().with_input_context("genesis")?;
     Ok(descriptor)
 }

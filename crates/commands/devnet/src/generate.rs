@@ -48,6 +48,9 @@ pub struct ClusterSettings {
     /// The circuit of a new ledger. 1 is that of earlier releases, for tests of an upgrade [default: 2]
     #[arg(long, value_name = "1|2")]
     pub circuit: Option<Circuit>,
+    /// The rules version of a new ledger [default: the latest for its circuit]
+    #[arg(long, value_name = "VERSION")]
+    pub rules_version: Option<u16>,
     /// Validator i serves its API on PORT + 2i, and its peers on the next port [default: 7400]
     #[arg(long, value_name = "PORT", value_parser = clap::value_parser!(u16).range(1..))]
     pub base_port: Option<u16>,
@@ -166,8 +169,12 @@ impl ClusterSettings {
             let transfer_key = TransferKey::from_seed(&derive_seed(TRANSFER_KEY_FILE, index));
             Member::new(format!("member-{index}"), self.account_quota, &keys, &transfer_key)
         });
-        let mut genesis =
-            create_descriptor(self.circuit.unwrap_or_default(), members.collect(), &accounts)?;
+        let mut genesis = create_descriptor(
+            self.circuit.unwrap_or_default(),
+            self.rules_version,
+            members.collect(),
+            &accounts,
+        )?;
         let derive_admin_key =
             |index| AdminKey::from_seed(&derive_seed(ADMIN_KEY_FILE, index)).get_public_key();
         genesis.admin_keys = (0..count).map(derive_admin_key).map(Some).collect();
@@ -228,6 +235,10 @@ impl ClusterSettings {
             self.circuit
                 .is_none_or(|circuit| circuit.get_proof_parameters() == genesis.proof_parameters),
             "--circuit differs from the genesis circuit of the ledger in {path}; {advice}"
+        );
+        ensure_input!(
+            self.rules_version.is_none_or(|version| version == genesis.rules_version),
+            "--rules-version differs from that of the genesis of the ledger in {path}; {advice}"
         );
         if let Some(file) = &self.accounts_file {
             ensure_input!(

@@ -44,6 +44,8 @@ pub enum ErrorCode {
     InvalidSignature,
     /// The expiry is more than 120 s ahead of the validator's clock.
     ExpiryTooLate,
+    /// The request needs a later rules version than the ledger has.
+    RulesNotActive,
     /// No such path.
     NotFound,
     UnknownAccount,
@@ -59,6 +61,8 @@ pub enum ErrorCode {
     KeyConflict,
     /// The request's `checked_height` is before the key window.
     StaleCheckedHeight,
+    /// The request has idempotency keys, and does not name the timeline of the ledger's last restart.
+    WrongTimeline,
     /// The answer depends on history that this validator does not store.
     HistoryPruned,
     /// A restart of the ledger has discarded heights that precede the cursor.
@@ -108,12 +112,14 @@ impl ErrorCode {
             Self::RequestConflict
             | Self::KeyConflict
             | Self::StaleCheckedHeight
+            | Self::WrongTimeline
             | Self::HistoryDiscarded => 409,
             Self::HistoryPruned => 410,
             Self::BodyTooLarge => 413,
             Self::InvalidRequest
             | Self::InvalidSignature
             | Self::ExpiryTooLate
+            | Self::RulesNotActive
             | Self::PeriodNotEnded => 422,
             Self::RateLimited => 429,
             Self::RequestExpired

@@ -1,6 +1,6 @@
 //! The genesis descriptor that commits to a state.
 
-use silverbrook_types::{Amount, Digest, GenesisDescriptor, Member};
+use silverbrook_types::{Amount, Digest, GenesisDescriptor, Member, Rules};
 
 use crate::State;
 
@@ -12,6 +12,7 @@ impl State {
         proof_parameters: Digest,
     ) -> GenesisDescriptor {
         GenesisDescriptor {
+            rules_version: Rules::get_latest_version(proof_parameters),
             proof_parameters,
             account_root: Digest(self.account_root()),
             state_root: self.root(),

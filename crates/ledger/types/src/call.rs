@@ -214,7 +214,7 @@ impl Request {
             operations.extend(call.operations);
         }
         let extension = RequestExtension { lane, checked_height, salt, calls: headers, references };
-        Self { key, expiry_ms, operations, extension: Some(Box::new(extension)) }
+        Self { extension: Some(Box::new(extension)), ..Self::new(key, expiry_ms, operations) }
     }
 
     /// Each call with the range of its operations. A request without an extension has no calls.
@@ -271,12 +271,11 @@ impl Request {
         found.ok().map(|reference_index| &references[reference_index].1)
     }
 
-    /// The length of the extension's encoding, which counts towards `MAX_BATCH_EXTENSION_BYTES`.
+    /// The encoded length of the extension and the fields, which counts towards
+    /// `MAX_BATCH_EXTENSION_BYTES`.
     pub fn count_extension_bytes(&self) -> usize {
-        self.extension
-            .as_ref()
-            .and_then(|extension| borsh::object_length(extension).ok())
-            .unwrap_or(0)
+        let extension_bytes = self.extension.as_ref().map_or(Ok(0), borsh::object_length);
+        extension_bytes.unwrap_or(0) + borsh::object_length(&self.fields).unwrap_or(0)
     }
 }
 

@@ -9,9 +9,9 @@ use integer_encoding::VarInt;
 use crate::batch::SEAL_MARKER;
 use crate::limits::{MAX_BATCH_EXTENSION_BYTES, MAX_BATCH_OPERATIONS, MAX_REQUEST_CALLS};
 use crate::{
-    AccountId, Amount, Batch, CallHeader, EXTENSION_MARKER, Height, MemberIndex, Operation,
-    Outcome, Request, RequestExtension, RequestKey, SignedRequest, Transfer, append_encoding,
-    deserialize_references,
+    AccountId, Amount, Batch, CallHeader, EXTENSION_MARKER, FIELDS_MARKER, Height, MemberIndex,
+    Operation, Outcome, Request, RequestExtension, RequestKey, SignedRequest, TaggedList, Transfer,
+    append_encoding, deserialize_references,
 };
 
 /// Flags in an operation's tag. Its other bits hold the code of the outcome.
@@ -57,7 +57,7 @@ pub fn encode_batch(
             (Some(_), ExtensionFormat::Borsh) => BORSH_EXTENSION_MARKER,
             (Some(_), ExtensionFormat::Compact) => COMPACT_EXTENSION_MARKER,
         };
-        put_varint(output, u32::from(request.key.member.0) | marker);
+        put_varint(output, u32::from(request.key.member.0 | request.get_fields_marker()) | marker);
         put_varint(output, request.expiry_ms.wrapping_sub(timestamp_ms));
         put_varint(output, request.operations.len());
         let mut reference = 0;
@@ -73,6 +73,7 @@ pub fn encode_batch(
             ExtensionFormat::Borsh => append_encoding(output, extension),
             ExtensionFormat::Compact => encode_extension(output, extension),
         });
+        append_encoding(output, &request.fields);
     }
 }
 
@@ -86,6 +87,8 @@ pub fn decode_batch(input: &mut &[u8], timestamp_ms: u64) -> Option<(Batch, Vec<
     for _ in 0..request_count {
         let (id, signature) = BorshDeserialize::deserialize(input).ok()?;
         let member: u32 = take_varint(input)?;
+        let fields_marker = member as u16 & FIELDS_MARKER;
+        let member = member - u32::from(fields_marker);
         let key = RequestKey { member: MemberIndex(member as u16 & !EXTENSION_MARKER), id };
         let expiry_ms = timestamp_ms.wrapping_add(take_varint(input)?);
         let operation_count: usize = take_varint(input)?;
@@ -108,7 +111,8 @@ pub fn decode_batch(input: &mut &[u8], timestamp_ms: u64) -> Option<(Batch, Vec<
             }
             _ => return None,
         };
-        let request = Request { key, expiry_ms, operations, extension };
+        let fields = TaggedList::read_if_marked(input, fields_marker != 0).ok()?;
+        let request = Request { key, expiry_ms, operations, extension, fields };
         requests.push(SignedRequest { request, signature });
     }
     Some((Batch { requests, seal }, outcomes))
@@ -240,12 +244,16 @@ fn decode_operation(input: &mut &[u8], reference: &mut u64) -> Option<(Operation
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{Call, KeyDigest, Lane, RequestId, Salt};
+    use crate::{Call, KeyDigest, Lane, RequestField, RequestId, Salt, TimelineId};
 
     fn create_batch(calls: Vec<Call>, request_count: usize) -> Batch {
         let key = RequestKey { member: MemberIndex(1023), id: RequestId([1; 16]) };
-        let request =
-            Request::from_calls(key, 9, Lane::Rows, Height(u64::MAX), Salt([2; 16]), calls);
+        let timeline =
+            (calls.len() % 2 == 1).then_some(RequestField::Timeline(TimelineId([5; 16])));
+        let request = Request {
+            fields: timeline.into_iter().collect(),
+            ..Request::from_calls(key, 9, Lane::Rows, Height(u64::MAX), Salt([2; 16]), calls)
+        };
         Batch::new(vec![SignedRequest { request, signature: Default::default() }; request_count])
     }
 

@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::limits::{MAX_ACCOUNTS, MAX_MEMBERS, MAX_SUPPLY, RULES_VERSION};
 use crate::{
-    Amount, BlsPublicKey, Digest, Ed25519PublicKey, FormatVersion, GenesisRoot, StateRoot,
-    TransferKey, ValidatorKeys, read_vector,
+    Amount, BlsPublicKey, Digest, Ed25519PublicKey, FormatVersion, GenesisRoot, Rules, RulesError,
+    StateRoot, TransferKey, ValidatorKeys, read_vector,
 };
 
 /// Set in the encoded rules version if a launch nonce follows the members.
@@ -54,8 +54,8 @@ pub struct Member {
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum GenesisError {
-    #[error("genesis has rules version {0}, but this release implements version {RULES_VERSION}")]
-    RulesVersion(u16),
+    #[error(transparent)]
+    Rules(#[from] RulesError),
     #[error("genesis has {0} members, expected 1 to {MAX_MEMBERS}")]
     MemberCount(usize),
     #[error("total supply {0} exceeds the limit of {MAX_SUPPLY}")]
@@ -126,8 +126,9 @@ impl GenesisDescriptor {
     pub fn validate(&self) -> Result<(), GenesisError> {
         let quota_sum: u64 = self.get_quotas().into_iter().map(u64::from).sum();
         let capacity = quota_sum + u64::from(self.account_count);
-        if self.rules_version != RULES_VERSION {
-            Err(GenesisError::RulesVersion(self.rules_version))
+        Rules::find(self.rules_version)?.check_circuit(self.proof_parameters)?;
+        if self.rules_version > RULES_VERSION {
+            Err(RulesError::UnknownVersion(self.rules_version).into())
         } else if !(1..=MAX_MEMBERS).contains(&self.members.len()) {
             Err(GenesisError::MemberCount(self.members.len()))
         } else if self.total_supply.0 > MAX_SUPPLY {

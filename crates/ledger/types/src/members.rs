@@ -3,13 +3,11 @@
 use std::sync::Arc;
 
 use crate::keys::EpochKeys;
-use crate::limits::{
-    MAX_REQUEST_OPERATIONS, MIN_EPOCH_MS, RULES_VERSION, TEST_RULES_REQUEST_OPERATIONS,
-    TEST_RULES_VERSION,
-};
+use crate::limits::{MIN_EPOCH_MS, RULES_VERSION};
 use crate::{
     ApprovedChange, ChangeError, Epoch, EpochDescriptor, FinalityHeader, GenesisDescriptor,
-    GenesisRoot, LedgerId, MemberIndex, RequestScheme, Seal, SealError, ValidatorIndex,
+    GenesisRoot, LedgerId, MemberIndex, RequestScheme, Rules, RulesError, Seal, SealError,
+    TimelineId, ValidatorIndex,
 };
 
 /// Cheap to clone.
@@ -21,6 +19,7 @@ pub struct MemberRegistry {
     start_ms: u64,
     member_count: usize,
     pub(crate) rules_version: u16,
+    pub(crate) timeline_id: Option<TimelineId>,
     scheme: Arc<dyn RequestScheme>,
 }
 
@@ -29,9 +28,11 @@ impl MemberRegistry {
     pub fn new(genesis: &GenesisDescriptor) -> Self {
         let (ledger, descriptor) = (LedgerId::new(genesis), EpochDescriptor::from_genesis(genesis));
         let keys = EpochKeys::new(ledger.genesis_root, Arc::new(descriptor), None);
-        Self::with_scheme(ledger, genesis.members.len(), Arc::new(keys))
+        let members = Self::with_scheme(ledger, genesis.members.len(), Arc::new(keys));
+        Self { rules_version: genesis.rules_version, ..members }
     }
 
+    /// The members of epoch 0 under the latest rules.
     pub fn with_scheme(
         ledger: LedgerId,
         member_count: usize,
@@ -43,6 +44,7 @@ impl MemberRegistry {
             start_ms: 0,
             member_count,
             rules_version: RULES_VERSION,
+            timeline_id: None,
             scheme,
         }
     }
@@ -74,14 +76,21 @@ impl MemberRegistry {
         self.member_count
     }
 
-    pub fn get_max_request_operations(&self) -> usize {
-        match self.rules_version {
-            TEST_RULES_VERSION => TEST_RULES_REQUEST_OPERATIONS,
-            _ => MAX_REQUEST_OPERATIONS,
-        }
+    pub fn get_rules(&self) -> Result<&'static Rules, RulesError> {
+        Rules::find(self.rules_version)
     }
 
-    /// Whether a request of `member` that verifies in `other` also verifies here.
+    /// The timeline that a request with keys must name. `None` until the first restart under rules
+    /// version 2, so that the seal of those rules invalidates no request.
+    pub fn get_timeline_id(&self) -> Option<TimelineId> {
+        self.timeline_id
+    }
+
+    /// Whether each request of `member` that verifies in the earlier epoch `other` also verifies here.
+    pub fn accepts_requests_of(&self, other: &Self, member: MemberIndex) -> bool {
+        self.timeline_id == other.timeline_id && self.has_same_key(other, member)
+    }
+
     pub fn has_same_key(&self, other: &Self, member: MemberIndex) -> bool {
         self.scheme.get_request_key(member) == other.scheme.get_request_key(member)
     }

@@ -10,12 +10,14 @@ use crate::limits::{
 };
 use crate::{
     Digest, Ed25519Signature, GenesisRoot, KeyDigest, MemberIndex, MemberOperation, MemberRegistry,
-    Operation, RequestExtension, SigningDomain, Transfer, TransferKey, Verified,
-    deserialize_operations,
+    Operation, RequestExtension, RulesError, SigningDomain, TaggedField, TaggedList, TimelineId,
+    Transfer, TransferKey, Verified, deserialize_operations,
 };
 
 /// Set in the encoded member index if an extension follows the operations.
 pub const EXTENSION_MARKER: u16 = 1 << 15;
+/// Set in the encoded member index if a list of [`RequestField`]s ends the request.
+pub const FIELDS_MARKER: u16 = 1 << 14;
 
 const SIGNING_NAMESPACE: &str = "request";
 
@@ -47,6 +49,27 @@ pub struct Request {
     pub expiry_ms: u64,
     pub operations: Vec<Operation>,
     pub extension: Option<Box<RequestExtension>>,
+    pub fields: TaggedList<RequestField>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum RequestField {
+    /// The timeline of the request's `checked_height`. See [`MemberRegistry::get_timeline_id`].
+    Timeline(TimelineId),
+}
+
+impl TaggedField for RequestField {
+    fn get_tag(&self) -> u8 {
+        match self {
+            Self::Timeline(_) => 0,
+        }
+    }
+
+    fn get_rules_version(&self) -> u16 {
+        match self {
+            Self::Timeline(_) => 2,
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -89,31 +112,61 @@ pub enum RequestError {
     Expired { expiry_ms: u64, now_ms: u64 },
     #[error("expiry {expiry_ms} is more than {MAX_EXPIRY_MS} ms after the time {now_ms}")]
     ExpiryTooLate { expiry_ms: u64, now_ms: u64 },
+    #[error(
+        "the request does not name the ledger's timeline, which a restart has changed; read the \
+         epoch chain, check the request's keys again, and sign a new request"
+    )]
+    WrongTimeline,
+    #[error(transparent)]
+    Rules(#[from] RulesError),
 }
 
 impl BorshSerialize for Request {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        let Self { key: RequestKey { member, id }, expiry_ms, operations, extension } = self;
-        let marker = if extension.is_some() { EXTENSION_MARKER } else { 0 };
+        let Self { key: RequestKey { member, id }, expiry_ms, operations, extension, fields } =
+            self;
+        let marker = extension.as_ref().map_or(0, |_| EXTENSION_MARKER) | self.get_fields_marker();
         (member.0 | marker, id, expiry_ms, operations).serialize(writer)?;
-        extension.iter().try_for_each(|extension| extension.serialize(writer))
+        extension.iter().try_for_each(|extension| extension.serialize(writer))?;
+        fields.serialize(writer)
     }
 }
 
 impl BorshDeserialize for Request {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         let (member, id, expiry_ms) = <(u16, _, _)>::deserialize_reader(reader)?;
-        let key = RequestKey { member: MemberIndex(member & !EXTENSION_MARKER), id };
+        let key =
+            RequestKey { member: MemberIndex(member & !(EXTENSION_MARKER | FIELDS_MARKER)), id };
         let operations = deserialize_operations(reader)?;
         let extension = (member & EXTENSION_MARKER != 0).then(|| Box::deserialize_reader(reader));
-        Ok(Self { key, expiry_ms, operations, extension: extension.transpose()? })
+        let extension = extension.transpose()?;
+        let fields = TaggedList::read_if_marked(reader, member & FIELDS_MARKER != 0)?;
+        Ok(Self { key, expiry_ms, operations, extension, fields })
     }
 }
 
 impl Request {
     /// A request without an extension.
     pub fn new(key: RequestKey, expiry_ms: u64, operations: Vec<Operation>) -> Self {
-        Self { key, expiry_ms, operations, extension: None }
+        Self { key, expiry_ms, operations, extension: None, fields: TaggedList::default() }
+    }
+
+    pub(crate) fn get_fields_marker(&self) -> u16 {
+        if self.fields.is_empty() { 0 } else { FIELDS_MARKER }
+    }
+
+    pub fn get_timeline_id(&self) -> Option<TimelineId> {
+        self.fields.iter().map(|&RequestField::Timeline(id)| id).next()
+    }
+
+    /// Names the timeline of `members`, if the request needs that. Its keys must have been checked on
+    /// that timeline.
+    #[must_use]
+    pub fn on_timeline(mut self, members: &MemberRegistry) -> Self {
+        if let Some(id) = members.get_timeline_id().filter(|_| self.get_key_lane().is_some()) {
+            self.fields.insert(RequestField::Timeline(id));
+        }
+        self
     }
 
     pub fn iterate_operations(&self) -> impl Iterator<Item = MemberOperation> {
@@ -131,9 +184,12 @@ impl Request {
         SignedRequest { request: self, signature }
     }
 
-    /// Checks the size, the member, the links and the extension.
+    /// Checks the rules version, the size, the member, the links and the extension.
     pub fn check_form(&self, members: &MemberRegistry) -> Result<(), RequestError> {
-        if !(1..=members.get_max_request_operations()).contains(&self.operations.len()) {
+        let rules = members.get_rules()?;
+        let versions = self.operations.iter().map(Operation::get_rules_version);
+        rules.check_active(versions.fold(self.fields.get_rules_version(), u16::max))?;
+        if !(1..=rules.max_request_operations).contains(&self.operations.len()) {
             return Err(RequestError::OperationCount(self.operations.len()));
         }
         if self.key.member.as_usize() >= members.member_count() {
@@ -149,6 +205,14 @@ impl Request {
         self.extension.iter().try_for_each(|extension| extension.check_form(&self.operations))
     }
 
+    /// A restart reuses heights, so a `checked_height` of another timeline says nothing of the keys.
+    pub fn check_timeline(&self, members: &MemberRegistry) -> Result<(), RequestError> {
+        let actual = self.get_timeline_id();
+        let is_valid = actual == members.get_timeline_id()
+            || actual.is_none() && self.get_key_lane().is_none();
+        is_valid.then_some(()).ok_or(RequestError::WrongTimeline)
+    }
+
     /// Checks that a batch with the timestamp `now_ms` may include the request.
     pub fn check_expiry(&self, now_ms: u64) -> Result<(), RequestError> {
         let expiry_ms = self.expiry_ms;
@@ -161,7 +225,7 @@ impl Request {
 }
 
 impl SignedRequest {
-    /// Checks the form and the signature.
+    /// Checks the form, the timeline and the signature.
     pub fn verify(self, members: &MemberRegistry) -> Result<Verified<Self>, RequestError> {
         Self::verify_all(std::slice::from_ref(&self), members)?;
         Ok(Verified(self))
@@ -170,6 +234,7 @@ impl SignedRequest {
     /// Checks that [`Self::verify`] accepts all of `requests`, at a fraction of its cost per signature.
     pub fn verify_all(requests: &[Self], members: &MemberRegistry) -> Result<(), RequestError> {
         requests.iter().try_for_each(|signed| signed.request.check_form(members))?;
+        requests.iter().try_for_each(|signed| signed.request.check_timeline(members))?;
         verify_signatures(requests, members)
     }
 

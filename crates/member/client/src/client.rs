@@ -63,6 +63,8 @@ pub(crate) struct Shared {
     state_store: OnceLock<StateStore>,
     /// The highest height that an earlier process verified.
     restored_height: Mutex<Option<HeightRecord>>,
+    /// A height that this process has verified, and that a restart has discarded since.
+    pub(crate) discarded_height: OnceLock<Height>,
 }
 
 impl Client {
@@ -107,6 +109,7 @@ impl Client {
             background_refresh_due_at: Mutex::new(Instant::now()),
             state_store: OnceLock::new(),
             restored_height: Mutex::default(),
+            discarded_height: OnceLock::new(),
             epochs,
         };
         Ok(Self { shared: Arc::new(shared), route })
@@ -230,9 +233,13 @@ impl Client {
         }
         self.require_recent_epochs().await?;
         let verified = self.shared.certificates.verify_certificate(certificate, self.epochs());
-        Ok(verified
-            .await
-            .inspect(|verified| self.shared.suspensions.observe_certificate(verified))?)
+        let verified = verified.await?;
+        // The new certificate may replace the only evidence of a discarded height.
+        if self.get_highest_header().is_some_and(|header| header.epoch != epoch) {
+            self.find_discarded_height();
+        }
+        self.shared.suspensions.observe_certificate(&verified);
+        Ok(verified)
     }
 
     fn check_validator(&self, index: ValidatorIndex) -> Result<(), ClientError> {

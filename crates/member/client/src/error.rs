@@ -33,6 +33,11 @@ pub enum ClientError {
          and no restart; start the validators that have their data"
     )]
     MissingEpoch { stored: Epoch, latest: Epoch },
+    #[error(
+        "a restart of the ledger has discarded height {0}, which this process had verified, so its \
+         check of the idempotency keys is void; start it again"
+    )]
+    DiscardedHeight(Height),
     #[error(transparent)]
     Request(#[from] RequestError),
     #[error("the limit of {0} pending operations is reached; nothing was sent, so retry later")]

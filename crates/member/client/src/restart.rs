@@ -121,6 +121,19 @@ pub fn find_fork_height(epochs: &EpochHistory, stored: Option<EpochId>) -> Optio
 }
 
 impl Client {
+    /// A height that this process has verified, if a restart has discarded it since. What was read
+    /// through this client may then be of either timeline.
+    pub(crate) fn find_discarded_height(&self) -> Option<Height> {
+        let (epochs, discarded) = (self.epochs(), &self.shared.discarded_height);
+        if let Some(header) = self.get_highest_header()
+            && epochs.get_timeline_at(header.epoch) != epochs.get_timeline()
+            && HeightRecord::from_header(epochs, &header).find_discarding_restart(epochs).is_some()
+        {
+            discarded.get_or_init(|| header.height);
+        }
+        discarded.get().copied()
+    }
+
     /// Like [`find_fork_height`], after asking a quorum if `stored` is ahead of the known epochs. Without
     /// a verified restart, a missing epoch is an error, because validators without their data lack it too.
     pub async fn confirm_fork_height(

@@ -111,7 +111,15 @@ impl RequestSigner {
     }
 
     fn sign_checked(&self, request: Request) -> Result<SignedRequest, ClientError> {
-        request.check_form(&self.client.epochs().get_latest().members)?;
+        let members = &self.client.epochs().get_latest().members;
+        let request = request.on_timeline(members);
+        request.check_form(members)?;
+        // After reading `members`, so that the request names no timeline that this check has not seen.
+        if request.get_key_lane().is_some()
+            && let Some(height) = self.client.find_discarded_height()
+        {
+            return Err(ClientError::DiscardedHeight(height));
+        }
         Ok(request
             .sign(self.client.epochs().genesis_root(), &self.client.get_signing_key(self.member)))
     }

@@ -262,6 +262,11 @@ impl Client {
             self.renew_signature(signed).map_or(body.clone(), |renewed| encode(&renewed).into());
         let response =
             self.get_endpoint(validator).post_attempt(paths::REQUESTS, body, is_retry).await;
+        if matches!(&response, Err(CallError::Refused(problem)) if problem.code == ErrorCode::WrongTimeline)
+        {
+            // The signer needs the restart for its next request.
+            self.fetch_epochs(validator).await.ok();
+        }
         if response.as_ref().is_err_and(is_key_refusal) {
             // The claim is unproved. If it is true, the lane shows that by this validator's height.
             self.read_validator_height(validator).await?;
@@ -333,5 +338,5 @@ impl Client {
 
 fn is_key_refusal(error: &CallError) -> bool {
     matches!(error, CallError::Refused(problem)
-        if matches!(problem.code, ErrorCode::KeyConflict | ErrorCode::StaleCheckedHeight))
+        if matches!(problem.code, ErrorCode::KeyConflict | ErrorCode::StaleCheckedHeight | ErrorCode::WrongTimeline))
 }

@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use silverbrook_client::{Client, EpochId, HeightRecord, find_fork_height, get_unix_time_ms};
-use silverbrook_types::{Digest, Epoch, EpochHistory, Height};
+use silverbrook_types::{Digest, Epoch, EpochHistory, Height, TimelineId};
 use tokio::time::{Instant, sleep};
 
 use crate::cache::LaneCursor;
@@ -121,7 +121,15 @@ impl State {
         Ok(())
     }
 
-    /// A `checked_height` names no epoch, so a request under a discarded one could pay a key again.
+    /// Returns once no request that names `timeline_id` can execute.
+    pub(crate) async fn wait_for_other_timeline(&self, timeline_id: Option<TimelineId>) {
+        while self.client.epochs().get_latest().members.get_timeline_id() == timeline_id {
+            sleep(CHECK_INTERVAL).await;
+        }
+    }
+
+    /// Under rules version 1 a request names no timeline, so one with a discarded `checked_height` could
+    /// pay a key again.
     pub(crate) async fn wait_for_recent_check(&self) {
         while !self.is_check_recent() {
             sleep(CHECK_INTERVAL).await;

@@ -158,8 +158,12 @@ async fn send_request(
         Lane::Keys,
         checked.height,
         expiry_ms,
-    )?;
+    );
+    // It fails the submitter if a restart has discarded a verified height.
+    state.check_history()?;
+    let signed = signed?;
     request_ids.push(signed.request.key.id);
+    let timeline_change = state.wait_for_other_timeline(signed.request.get_timeline_id());
     let guards = calls.iter().map(|call| &call.submission().extension.guard);
     let row_keys: HashSet<_> = guards.flat_map(|guard| &guard.row_keys).copied().collect();
     let row_conflict = wait_for_row_conflict(state, row_keys, checked);
@@ -186,6 +190,7 @@ async fn send_request(
         () = &mut sending => return Ok(()),
         result = wait_until_obsolete(state, calls, checked, expiry_ms) => result?,
         Some(()) = row_conflict => {}
+        () = timeline_change => {}
     }
     if calls.iter().all(PendingCall::is_resolved) {
         _ = timeout(RECEIPT_GRACE_PERIOD, sending).await;

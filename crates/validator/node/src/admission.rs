@@ -69,11 +69,15 @@ pub(crate) fn run_admission(handles: &Handles, queue: &Receiver<(SignedRequest, 
                     submissions.push(Submission { request, reply, accepted });
                 }
                 Ok((_, admission)) => reply.send(admission),
-                Err(RequestError::Signature(member))
+                Err(error @ RequestError::Signature(member))
                     if member.as_usize() >= genesis_members.member_count()
                         || !members.has_same_key(&genesis_members, member) =>
                 {
-                    let admission = look_up_retired_request(handles, reply.summary);
+                    let admission = look_up_retired_request(handles, reply.summary, error);
+                    reply.send(admission);
+                }
+                Err(error @ (RequestError::WrongTimeline | RequestError::Rules(_))) => {
+                    let admission = look_up_retired_request(handles, reply.summary, error);
                     reply.send(admission);
                 }
                 Err(error) => reply.send(Admission::Refused(SubmitError::Invalid(error))),
@@ -108,15 +112,18 @@ pub(crate) fn look_up_request(handles: &Handles, summary: RequestSummary) -> Adm
     }
 }
 
-/// A retired key orders nothing, but its requests must not stay unknown for ever.
-pub(crate) fn look_up_retired_request(handles: &Handles, summary: RequestSummary) -> Admission {
+/// A request of a retired key or another timeline is refused with `error`, but it may have been
+/// saved before, and must not stay unknown for ever.
+pub(crate) fn look_up_retired_request(
+    handles: &Handles,
+    summary: RequestSummary,
+    error: RequestError,
+) -> Admission {
     let seal_height = handles.identity.epochs.get_latest().committee.start_header().height;
     let has_reached_seal = handles.storage.get_finalized_height() >= seal_height;
     match look_up_request(handles, summary) {
         admission if summary.expiry_ms < get_timestamp_ms(&handles.identity.epochs) => admission,
-        Admission::Undecided if has_reached_seal => {
-            Admission::Refused(SubmitError::Invalid(RequestError::Signature(summary.key.member)))
-        }
+        Admission::Undecided if has_reached_seal => Admission::Refused(SubmitError::Invalid(error)),
         // A height that this validator lacks may hold the request.
         Admission::Undecided | Admission::Unsearched => Admission::Refused(SubmitError::NotReady),
         admission => admission,

@@ -251,7 +251,7 @@ impl<'a> Driver<'a> {
                         match self
                             .context
                             .members
-                            .has_same_key(&members, request.request.key.member)
+                            .accepts_requests_of(&members, request.request.key.member)
                         {
                             true => self.replica.handle_request(now, request),
                             false => Err(SubmitError::NotReady),

@@ -9,8 +9,8 @@ use crate::limits::{
 };
 use crate::{
     Action, Authority, BlsPublicKey, ChangeError, ChangeProposal, Digest, Ed25519PublicKey, Epoch,
-    GenesisDescriptor, LedgerClock, MemberIndex, NewKey, NewMember, NewValidatorKey, Setting,
-    ValidatorIndex, compute_quorum,
+    GenesisDescriptor, LedgerClock, MemberIndex, NewKey, NewMember, NewValidatorKey, Rules,
+    Setting, ValidatorIndex, compute_quorum,
 };
 
 /// Each seal pauses ordering, so all members together regain one change of their own keys per
@@ -179,6 +179,10 @@ impl EpochDescriptor {
                 }
                 _ => next.apply_action(action)?,
             }
+        }
+        // The readers of the epoch chain follow a seal to rules of a later release too.
+        if let Ok(rules) = Rules::find(next.rules_version) {
+            rules.check_circuit(next.proof_parameters).map_err(ChangeError::RulesCircuit)?;
         }
         self.check_continuity(&next).map(|()| next)
     }

@@ -2,7 +2,7 @@ use crate::limits::{
     MAX_ACCOUNTS, MAX_CHANGE_ACTIONS, MAX_KEPT_RESTART_DEPTH, MAX_KEPT_SEAL_BYTES, MAX_MEMBERS,
     MAX_NAME_BYTES, MIN_EPOCH_MS,
 };
-use crate::{Authority, Epoch, Height, MemberIndex, Setting, VerificationError};
+use crate::{Authority, Epoch, Height, MemberIndex, RulesError, Setting, VerificationError};
 
 /// The next step while a restarted ledger waits for absent validators (rule D5).
 pub const RESTART_WAIT_ADVICE: &str = "A missing validator may hold a later saved height, so start \
@@ -101,6 +101,8 @@ pub enum ChangeError {
     Setting { setting: Setting, value: u64 },
     #[error("rules version {actual} is not above the present version {current}")]
     RulesVersion { actual: u16, current: u16 },
+    #[error("{0}; add --switch-circuit")]
+    RulesCircuit(RulesError),
     #[error("a restart is installed on stopped validators; a running ledger does not order it")]
     Restart,
 }
@@ -137,6 +139,7 @@ impl ChangeError {
             | AlreadyOnCircuit2
             | Setting { .. }
             | RulesVersion { .. }
+            | RulesCircuit(_)
             | TooManyRemovals { .. }
             | Restart => false,
         }

@@ -124,7 +124,10 @@ impl EpochHistory {
         signed: SignedRequest,
     ) -> Result<SignedRequest, RequestError> {
         let (member, mut epochs) = (signed.request.key.member, self.0.epochs.read().clone());
-        epochs.dedup_by(|later, earlier| later.members.has_same_key(&earlier.members, member));
+        epochs.dedup_by(|later, earlier| {
+            later.descriptor.rules_version == earlier.descriptor.rules_version
+                && later.members.accepts_requests_of(&earlier.members, member)
+        });
         let results = epochs.iter().map(|state| signed.clone().verify(&state.members));
         results.reduce(Result::or).expect("epoch 0 always exists").map(Verified::into_inner)
     }
@@ -252,9 +255,11 @@ impl EpochState {
         if let Some(validator) = keys.find_invalid_voting_key() {
             return Err(GenesisError::VotingKey(validator.as_usize()));
         }
+        let mut members = MemberRegistry::with_scheme(ledger, member_count, keys.clone());
+        members.rules_version = genesis.rules_version;
         Ok(Self {
             committee: Committee::with_scheme(ledger, member_count as u16, keys.clone()),
-            members: MemberRegistry::with_scheme(ledger, member_count, keys.clone()),
+            members,
             previous_seal: None,
             timeline: Timeline::default(),
             descriptor,
@@ -307,6 +312,10 @@ impl EpochState {
                 height,
             )
         });
+        if timeline != self.timeline && members.get_rules().is_ok_and(|rules| rules.binds_timeline)
+        {
+            members.timeline_id = Some(timeline.compute_id());
+        }
         Ok(Self {
             descriptor,
             committee,

@@ -6,11 +6,17 @@ use std::str::FromStr;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use crate::digest::define_bytes;
 use crate::{Digest, Epoch, EpochHistory, Height};
 
 /// Bounds the size of a stored height and of a cursor. Between timelines that share none of their
 /// last restarts, [`Timeline::find_common_height`] may return a lower height than the exact one.
 const MAX_LISTED_RESTARTS: usize = 4;
+
+define_bytes!(
+    /// Identifies a restart and all earlier ones in a signed request.
+    TimelineId[16]
+);
 
 /// The last restarts behind a height, newest first. Store it with every height that outlasts a process.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
@@ -52,6 +58,10 @@ impl Timeline {
         }
         forks[0] = Some(Fork { id, unchanged_height });
         Self(forks)
+    }
+
+    pub(crate) fn compute_id(&self) -> TimelineId {
+        TimelineId(Digest::compute("timeline id", self).truncate())
     }
 
     /// Compares this stored timeline with `known`. Either may have restarts that the other lacks,

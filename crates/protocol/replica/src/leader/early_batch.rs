@@ -56,7 +56,8 @@ impl EarlyBatch {
             && self.batch.parent == view.batches.get_tip().id
             && view.now.unix_ms < self.batch.timestamp_ms + view.settings.leader_timeout_ms
             && !view.history.has_duplicate(&self.batch)
-            && signers.all(|member| view.context.members.has_same_key(previous_members, member))
+            && signers
+                .all(|member| view.context.members.accepts_requests_of(previous_members, member))
     }
 
     pub fn get_work(&self) -> (BatchRef, u64) {

@@ -148,7 +148,8 @@ impl Replica {
     /// Takes over all requests but those whose key the seal has retired.
     fn continue_requests(&mut self, previous: &mut Self) {
         let Context { committee, members, .. } = &self.shared.context;
-        let has_same_key = |member| members.has_same_key(&previous.shared.context.members, member);
+        let has_same_key =
+            |member| members.accepts_requests_of(&previous.shared.context.members, member);
         swap(&mut self.shared.history, &mut previous.shared.history);
         swap(&mut self.forwarder, &mut previous.forwarder);
         swap(&mut self.reporter, &mut previous.reporter);

@@ -46,7 +46,8 @@ impl Ledger {
             Member::new(format!("member-{index}"), 1, &keys, &transfer_key)
         });
         let genesis =
-            create_descriptor(Default::default(), members.collect(), &value.accounts).unwrap();
+            create_descriptor(Default::default(), None, members.collect(), &value.accounts)
+                .unwrap();
         let committee = Committee::new(&genesis).unwrap();
         let certificate = FinalityCertificate::genesis(&committee).into_inner();
         let (model, headers) = (Model::new(&value), vec![certificate.statement]);

@@ -47,6 +47,7 @@ fn create_sized_request(id: u8, expiry_ms: u64, operation_count: usize) -> Signe
         expiry_ms: START_UNIX_MS + expiry_ms,
         operations: vec![Operation::OpenAccount; operation_count],
         extension: None,
+        fields: Default::default(),
     };
     sign_request(request, create_committee(0, 4, Default::default()).genesis_root())
 }

@@ -14,7 +14,7 @@ use silverbrook_replica::{KeyError, SubmitError};
 use silverbrook_storage::RequestLookup;
 use silverbrook_types::{
     FinalizedBatch, MemberIndex, MemberRegistry, Receipt, RequestError, RequestId, RequestKey,
-    Signed, SignedRequest,
+    RulesError, Signed, SignedRequest,
 };
 use tokio::sync::oneshot;
 use tokio::time::{sleep, sleep_until, timeout, timeout_at};
@@ -49,7 +49,11 @@ pub(super) async fn submit_request(
     let permit = api.limits.unverified_requests.try_acquire()?;
     let request: SignedRequest = decode_body(body, "SignedRequest")?;
     let members = &api.handles.identity.epochs.get_latest().members.clone();
-    request.request.check_form(members)?;
+    match request.request.check_form(members) {
+        // A restart can discard the seal of the request's rules. Its absence must stay provable.
+        Ok(()) | Err(RequestError::Rules(RulesError::NotActive { .. })) => {}
+        Err(error) => return Err(error.into()),
+    }
     let summary = RequestSummary {
         key: request.request.key,
         digest: request.request.get_signing_digest(members.genesis_root()),
@@ -80,7 +84,8 @@ pub(super) async fn submit_request(
             () = api.wait_for_timestamp(summary.expiry_ms) => None,
             () = api.wait_for_key_change(members, summary.key.member) => {
                 let search = api.run_blocking(move |handles| {
-                    Ok(look_up_retired_request(&handles.admission, summary))
+                    let error = RequestError::Signature(summary.key.member);
+                    Ok(look_up_retired_request(&handles.admission, summary, error))
                 });
                 admission = search.await?;
                 break;
@@ -249,6 +254,8 @@ impl From<RequestError> for ApiError {
         let code = match error {
             RequestError::Signature(_) => ErrorCode::InvalidSignature,
             RequestError::ExpiryTooLate { .. } => ErrorCode::ExpiryTooLate,
+            RequestError::WrongTimeline => ErrorCode::WrongTimeline,
+            RequestError::Rules(RulesError::NotActive { .. }) => ErrorCode::RulesNotActive,
             _ => ErrorCode::InvalidRequest,
         };
         Self::new(code, error)

@@ -153,12 +153,8 @@ impl Lookup<'_> {
             let (from, to, amount, linked) = (fields.from, fields.to, fields.amount, fields.linked);
             anyhow::Ok(Operation::Transfer(Transfer { from, to, amount, reference, linked }))
         });
-        let request = Request {
-            key: self.key,
-            expiry_ms: record.expiry_ms,
-            operations: operations.collect::<Result<_, _>>()?,
-            extension: None,
-        };
+        let request =
+            Request::new(self.key, record.expiry_ms, operations.collect::<Result<_, _>>()?);
         Ok(Proof::Request(self.client.get_receipt(request, self.timeout).await?))
     }
 }

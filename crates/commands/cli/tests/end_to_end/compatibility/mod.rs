@@ -9,6 +9,7 @@ mod payments;
 mod resemblance;
 mod restarts;
 mod retention;
+mod rules;
 mod unknown_versions;
 mod upgrade;
 

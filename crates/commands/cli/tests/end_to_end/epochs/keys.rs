@@ -159,6 +159,7 @@ fn validators_execute_no_request_of_a_revoked_key() {
             expiry_ms: get_unix_time_ms() + lifetime_ms,
             operations: vec![Operation::Transfer(transfer)],
             extension: None,
+            fields: Default::default(),
         };
         let signed = encode(&request.sign(devnet.get_genesis_root().parse().unwrap(), &key));
         let command = format!("request {profile} --timeout 300 --resubmit {}", hex::encode(signed));

@@ -224,7 +224,8 @@ fn seal_switches_the_rules_once_a_quorum_has_upgraded() {
         workspace.expect_json(0, &linked(index + 1));
         start_upgraded(index)
     });
-    workspace.expect_json(0, &apply);
+    workspace.expect_error(1, &apply, "--without-validator 3");
+    workspace.expect_json(0, &format!("{apply} --without-validator 3"));
     wait_until("the old release stops", || !devnet.is_running(3));
     assert!(workspace.read_file("net/validator-3/node.log").contains("install a later release"));
     workspace.expect_error(2, &linked(4), "has 3 operations");

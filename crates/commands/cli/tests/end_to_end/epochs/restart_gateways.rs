@@ -163,7 +163,6 @@ fn gateway_that_is_paused_during_a_restart_pays_no_key_again() {
 }
 
 #[test]
-#[ignore = "known failure: a signed request names no epoch, and its resending races with the gateway's exit"]
 fn request_that_was_signed_before_a_restart_pays_no_key_again() {
     check_paused_gateways(true);
 }

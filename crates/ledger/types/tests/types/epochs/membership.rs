@@ -10,7 +10,7 @@ use super::{FIRST, OWN};
 
 impl TestChain {
     /// A restart from genesis that keeps `seals`. The first of its three approvals is by `first_key`.
-    fn create_restart(&self, seals: Vec<CertifiedSeal>, first_key: &AdminKey) -> CertifiedSeal {
+    pub fn create_restart(&self, seals: Vec<CertifiedSeal>, first_key: &AdminKey) -> CertifiedSeal {
         let certificate = self.epochs.get_genesis_certificate().into_inner();
         let header_digest = certificate.statement.compute_digest();
         let actions = vec![

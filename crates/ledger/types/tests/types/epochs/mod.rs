@@ -2,6 +2,7 @@
 
 mod chain;
 mod membership;
+mod rules;
 
 use std::sync::Arc;
 

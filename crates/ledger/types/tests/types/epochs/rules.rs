@@ -1,0 +1,107 @@
+//! The activation of rules version 2, and the timeline of a request.
+
+use silverbrook_types::limits::CIRCUIT_1_PARAMETERS;
+use silverbrook_types::*;
+
+use super::FIRST;
+use super::chain::{TestChain, derive_key};
+
+const ACTIVATION: Action = Action::SetRulesVersion { version: 2 };
+
+impl TestChain {
+    fn with_rules(rules_version: u16, proof_parameters: Digest) -> Result<Self, GenesisError> {
+        let chain = Self::new(4, true);
+        let genesis = chain.epochs.genesis().clone();
+        let genesis = GenesisDescriptor { rules_version, proof_parameters, ..genesis };
+        Ok(Self { epochs: EpochHistory::new(genesis)?, ..chain })
+    }
+
+    fn restart_from_genesis(&self, proposed_at_ms: u64) -> EpochHistory {
+        let mut link = self.create_restart(Vec::new(), &derive_key("admin", 0));
+        let actions = &mut std::sync::Arc::make_mut(&mut link.seal).changes[0].proposal.actions;
+        actions.truncate(1);
+        actions.push(Action::BindSignatures { proposed_at_ms });
+        let reader = self.create_reader();
+        reader.append_trusted_seals(&[link]).unwrap();
+        reader
+    }
+}
+
+/// The request has a key if `has_key`, and names the latest timeline of `epochs`.
+fn sign_request(epochs: &EpochHistory, has_key: bool) -> SignedRequest {
+    let key = has_key.then(KeyDigest::default);
+    let call = Call { key, operations: vec![Operation::OpenAccount], ..Call::default() };
+    let key = RequestKey { member: FIRST, id: RequestId::default() };
+    Request::from_calls(key, 0, Lane::Keys, Height(0), Salt::default(), [call])
+        .on_timeline(&epochs.get_latest().members)
+        .sign(epochs.genesis_root(), &derive_key("transfer", 0))
+}
+
+/// The error of admission, which must equal that of a voter.
+fn find_error(epochs: &EpochHistory, signed: &SignedRequest) -> Option<RequestError> {
+    let members = &epochs.get_latest().members;
+    let error = signed.clone().verify(members).err();
+    let batch_error = Batch::new(vec![signed.clone()]).check(members, 0).err();
+    assert_eq!(batch_error, error.clone().map(BatchError::from));
+    error
+}
+
+#[test]
+fn seal_activates_rules_2_and_keeps_the_earlier_requests_valid() {
+    let mut chain = TestChain::with_rules(1, Digest::default()).unwrap();
+    let earlier = sign_request(&chain.epochs, true);
+    let fields = TaggedList::from_iter([RequestField::Timeline(TimelineId::default())]);
+    let request = Request { fields, ..earlier.request.clone() };
+    assert_eq!(borsh::from_slice(&encode(&request)).ok().as_ref(), Some(&request));
+    let error = RulesError::NotActive { required: 2, active: 1 };
+    assert_eq!(request.check_form(&chain.epochs.get_latest().members), Err(error.into()));
+
+    chain.seal_change(chain.approve_change(Authority::Quorum, vec![ACTIVATION], 0..3));
+    assert_eq!(request.check_form(&chain.epochs.get_latest().members), Ok(()));
+    assert_eq!(find_error(&chain.epochs, &earlier), None);
+    assert_eq!(sign_request(&chain.epochs, true), earlier);
+    assert!(request.check_form(&chain.epochs.get_epoch(Epoch(0)).unwrap().members).is_err());
+}
+
+#[test]
+fn rules_2_needs_circuit_2_and_an_unknown_version_is_named() {
+    let error = RulesError::Circuit(2);
+    assert_eq!(TestChain::with_rules(2, CIRCUIT_1_PARAMETERS).err(), Some(error.into()));
+    for version in [0, 3, limits::TEST_RULES_VERSION] {
+        let expected = RulesError::UnknownVersion(version).into();
+        assert_eq!(TestChain::with_rules(version, Digest::default()).err(), Some(expected));
+    }
+    let mut chain = TestChain::with_rules(1, CIRCUIT_1_PARAMETERS).unwrap();
+    assert_eq!(chain.check_by_quorum(vec![ACTIVATION]), Err(ChangeError::RulesCircuit(error)));
+    assert_eq!(chain.check_by_quorum(vec![ACTIVATION, Action::SwitchCircuit]), Ok(()));
+
+    let actions = vec![Action::SetRulesVersion { version: 3 }];
+    chain.seal_change(chain.approve_change(Authority::Quorum, actions, 0..3));
+    let signed = sign_request(&chain.epochs, false);
+    assert_eq!(find_error(&chain.epochs, &signed), Some(RulesError::UnknownVersion(3).into()));
+}
+
+#[test]
+fn request_with_a_key_is_valid_only_on_its_own_timeline() {
+    let chain = TestChain::with_rules(2, Digest::default()).unwrap();
+    let timelines =
+        [chain.create_reader(), chain.restart_from_genesis(1), chain.restart_from_genesis(2)];
+    for (signer_index, signer_epochs) in timelines.iter().enumerate() {
+        let [keyless, keyed] = [false, true].map(|has_key| sign_request(signer_epochs, has_key));
+        for (index, epochs) in timelines.iter().enumerate() {
+            let expected = (index != signer_index).then_some(RequestError::WrongTimeline);
+            assert_eq!(find_error(epochs, &keyed), expected);
+            assert_eq!(find_error(epochs, &keyless), None);
+        }
+        assert!(signer_epochs.verify_past_request(keyed).is_ok());
+    }
+    assert!(timelines[1].verify_past_request(sign_request(&timelines[0], true)).is_ok());
+}
+
+#[test]
+fn restart_under_rules_1_invalidates_no_request() {
+    let chain = TestChain::with_rules(1, Digest::default()).unwrap();
+    let restarted = chain.restart_from_genesis(1);
+    assert_eq!(find_error(&restarted, &sign_request(&chain.epochs, true)), None);
+    assert!(sign_request(&restarted, true).request.fields.is_empty());
+}
