@@ -22,6 +22,10 @@ members while keeping later removals could leave one faulty member as the whole 
 
 A seal on a branch that an earlier restart has discarded cannot be appended. For it, the restart revokes each transfer key that the branch has retired.
 
+Wrong guess: that the branch with the most changes is the best one. In a model-made test, a member that was absent from a first restart had two dropped rotations. They displaced a later freeze
+in the second restart, and the frozen member paid. The model check missed it, because it checks only transfer keys. Branches now rank by the last restart before a change, and then by their number of changes.
+Ranking by the last restart alone would prefer a restart that kept one seal to the original chain with two. Freezing every member that another branch has frozen was rejected: a stale record would undo a later `--unfreeze` in each restart.
+
 ## Later members
 
 [The list of approved admissions](bugs/restart-omits-later-member.md) was evidence by presence: a missing file looked like a ledger that nobody had joined. That entry shows that
