@@ -83,7 +83,10 @@ class GeneratedClientTest(unittest.TestCase):
         heights = {"from_height": saved.height, "to_height": saved.height}
         statement = self.call_operation("get_statement", account=2, **heights)
         self.assertEqual([entry.balance for entry in statement.entries], [balance])
-        feed = self.call_operation("get_feed", cursor=f"{saved.height}-0")
+        # The guides have recovered this ledger, so a position needs its timeline.
+        next_cursor = self.call_operation("get_feed", limit=1).next_cursor
+        timeline = "".join(next_cursor.partition(".")[1:])
+        feed = self.call_operation("get_feed", cursor=f"{saved.height}-0{timeline}")
         self.assertEqual(feed.entries[0].amount, str(amount))
 
         body = import_module("generated.types").File(
