@@ -251,7 +251,7 @@ async fn check_expiry_by_retired_quorum(has_all_urls: bool, timeout: Duration) {
 }
 
 #[tokio::test]
-async fn validators_without_the_route_of_epochs_confirm_only_epoch_0() {
+async fn validators_without_the_route_of_epochs_confirm_no_epoch() {
     let (ledger, honest, _) = start_ledger([Honest; 4]).await;
     let certificate = honest.endpoints()[0].get_bytes(paths::CERTIFICATE, 1 << 20).await.unwrap();
     let refusal = (StatusCode::NOT_FOUND, Json(Problem::new(ErrorCode::NotFound, "no such route")));
@@ -261,11 +261,12 @@ async fn validators_without_the_route_of_epochs_confirm_only_epoch_0() {
     tokio::spawn(axum::serve(listener, router).into_future());
     let [client, later_client] =
         [(); 2].map(|()| Client::new(ledger.genesis.clone(), &urls).unwrap());
-    client.get_certificate(Height(0), TIMEOUT).await.unwrap();
-
     later_client.epochs().append_seals(&[ledger.retire_keys([0, 1])]).unwrap();
-    let error = later_client.get_certificate(Height(0), Duration::from_secs(5)).await.unwrap_err();
-    assert!(error.to_string().contains("the keys of epoch 1 are not retired"), "{error}");
+    for (epoch, client) in [client, later_client].iter().enumerate() {
+        let error = client.get_certificate(Height(0), Duration::from_secs(5)).await.unwrap_err();
+        let expected = format!("the keys of epoch {epoch} are not retired");
+        assert!(error.to_string().contains(&expected), "{error}");
+    }
 }
 
 #[tokio::test]

@@ -116,7 +116,9 @@ fn f4_invalid_answer_or_refusal_is_followed_by_a_new_request_at_once() {
     let requests = follower.poll_requests(0);
     assert!(follower.answer_request(requests[0], false));
     follower.refuse_request(requests[1]);
-    assert!(follower.poll_requests(0).iter().map(|(_, height)| height.0).eq([1, 2]));
+    // A refused request is repeated to two peers.
+    let heights = Vec::from_iter(follower.poll_requests(0).iter().map(|(_, height)| height.0));
+    assert_eq!(heights, [1, 2, 2]);
 }
 
 #[test]
