@@ -118,6 +118,8 @@ pub struct LeaderMonitor {
 struct TermState {
     last_message_ms: u64,
     slowness: SlownessDetector,
+    /// Whether rule L2 applied at the last check. The end of such a term is no trial.
+    is_leader_absent: bool,
     has_omitted_requests: bool,
     is_link_suspected: bool,
     link_check: LinkCheck,
@@ -181,7 +183,10 @@ impl LeaderMonitor {
     pub fn start_term(&mut self, now: Time, settings: &Settings) {
         let previous = std::mem::take(&mut self.term);
         // Leaders that finalize nothing must not lengthen each other's timeouts.
-        if previous.slowness.is_suspected() && self.failed_term_count == 0 {
+        if previous.slowness.is_suspected()
+            && !previous.is_leader_absent
+            && self.failed_term_count == 0
+        {
             self.trials.record_term(now, self.tuning.prompt_trial_count);
         }
         if previous.has_omitted_requests {
@@ -261,7 +266,9 @@ impl LeaderMonitor {
         self.term.has_omitted_requests |= is_unfair;
         let is_paced = self.failed_term_count > 2 * self.tuning.terms_per_backoff
             && now.since(self.progress.term_start_ms()) < PACED_TERM_MS;
-        let reason = (self.find_absence(now, observation, &waits, &timeouts))
+        let absence = self.find_absence(now, observation, &waits, &timeouts);
+        self.term.is_leader_absent = absence.is_some();
+        let reason = absence
             .or_else(|| self.find_timeout(now, observation, (&waits, &timeouts), &deadlines))
             .or(is_slow.then_some(ComplaintReason::SlowFinality))
             .or(is_unfair.then_some(ComplaintReason::OverdueReport))

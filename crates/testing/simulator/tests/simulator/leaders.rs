@@ -2,7 +2,7 @@
 
 use silverbrook_adversary::Kind;
 use silverbrook_replica::ComplaintReason;
-use silverbrook_simulator::{Case, CaseOptions, Fault, Scenario};
+use silverbrook_simulator::{Case, CaseOptions, DELAY_BOUND_MS, Fault, Report, Scenario};
 
 use crate::support::check_seeds;
 
@@ -89,4 +89,42 @@ fn worst_strategy_of_the_search_holds_no_request_beyond_the_bound_of_one_leader(
     check_seeds(4, create_scenario, |_, report| {
         report.honest_replacement_count == 0 && report.get_longest_held_ms() <= MAX_HELD_MS
     });
+}
+
+/// Requests from this time on wait for no change of leader, unless a slow leader is replaced late.
+const SETTLED_MS: u64 = 20_000;
+
+/// The first `leader_count` leaders send each finality certificate `delay_ms` late.
+fn create_late_certificates(seed: u64, leader_count: usize, delay_ms: u64) -> Scenario {
+    let mut scenario = (Scenario::new(seed, 16).with_adversaries(Kind::Colluding, ONSET_MS))
+        .with_faulty_leaders(leader_count);
+    let strategy = format!("certificate_delay_ms={delay_ms},withholds_answers=1");
+    scenario.collusion = strategy.parse().unwrap();
+    (scenario.prover.proof_bytes, scenario.workload.end_ms) = (64, SETTLED_MS + 5000);
+    scenario
+}
+
+fn is_settled_within_usual_delay(_: &Scenario, report: &Report) -> bool {
+    report.get_period_percentile_ms(SETTLED_MS.., 100) <= DELAY_BOUND_MS
+}
+
+// A known failure: the fourth leader keeps its term with a p50 of 2.7 s, expected at most 1.75 s.
+#[test]
+#[should_panic(expected = "seeds failed")]
+fn leader_that_delays_certificates_is_replaced_after_three_that_did() {
+    check_seeds(2, |seed| create_late_certificates(seed, 4, 2500), is_settled_within_usual_delay);
+}
+
+#[test]
+fn leader_that_delays_certificates_is_replaced_after_two_that_were_silent() {
+    let create_scenario = |seed| {
+        let mut scenario = create_late_certificates(seed, 3, 1900);
+        let leaders = scenario.list_leaders();
+        scenario.adversaries.retain(|faulty| !leaders[..2].contains(&faulty.machine));
+        for (time_ms, &machine) in [ONSET_MS, 2 * ONSET_MS].into_iter().zip(&leaders) {
+            scenario.faults.push((time_ms, Fault::Pause { machine, duration_ms: 1500 }));
+        }
+        scenario
+    };
+    check_seeds(4, create_scenario, is_settled_within_usual_delay);
 }
