@@ -46,6 +46,10 @@ and catches each of eight planted faults by seed 1. Its first failure was the mo
 The binaries of all four earlier formats then paid runs, ids and references, and this build checked them with their files and on a new host. That found one fault: a row from a journal of
 release 1 had lost the comparison without leading zeros.
 
+The disaster test then failed for seeds 4 and 5. The index had recorded nothing about programs' payments, so every check searched from height 0, and a wiped
+validator on a pruned ledger stopped a host that had missed nothing. Ignoring that gap would pay a program's invoice again, and storing those payments would
+make the index grow with them. So the index records the height through which the feed has none. A member with such a pruned payment still needs its validator.
+
 ## Cost
 
 The index held every payment of the member. It now holds the checked ones, and a check asks the member's validator for the others. After 954,500 gateway transfers in 1,909 calls,

@@ -67,6 +67,10 @@ impl<'a> ProgramPayments<'a> {
         index: &Index,
         end: Height,
     ) -> Result<bool> {
+        // Otherwise an earlier call has stopped below an unchecked payment or a gap.
+        if index.read_progress()?.program_height >= self.height {
+            index.advance_program_height(ledger, end).await?;
+        }
         let after = self.height.max(index.read_progress()?.program_height);
         if after >= end {
             return Ok(false);

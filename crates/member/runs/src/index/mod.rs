@@ -3,6 +3,7 @@
 //! The ledger is the record, so the index may be lost or old. It alone knows which results this
 //! host has reported; without that, an equal command is in doubt.
 
+mod coverage;
 mod integrity;
 mod rewrite;
 mod runs;
@@ -73,7 +74,7 @@ pub(crate) struct Progress {
     /// The highest `covered_height` of a checkpoint.
     covered_height: Height,
     /// Through this height, the index has the unchecked payments too. Format 4 stored those, and release 1
-    /// made no others.
+    /// made no others. Later heights count only while the feed shows none.
     pub program_height: Height,
     /// Both gaps are above this height.
     gap_start: Height,

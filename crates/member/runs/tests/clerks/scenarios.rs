@@ -117,3 +117,28 @@ async fn gap_is_read_once_a_validator_has_it_again() {
         [4, 5, 6]
     );
 }
+
+#[tokio::test(start_paused = true)]
+async fn host_that_has_read_every_pruned_payment_pays_without_its_validator() {
+    for has_program_payment in [false, true] {
+        // With an odd seed, the member's own validator is down.
+        let host = Host::connect(&MockLedger::new(1, None));
+        host.expect_rows("jan", "0,3,4,INV-7", Ok(1)).await;
+        if has_program_payment {
+            host.ledger.execute_keyless_call(create_call(0, 3, 6, "INV-9"));
+        }
+        assert_eq!(host.send_transfer(&create_call(0, 3, 5, "INV-8"), None).await, Ok(true));
+        sleep(2 * DAY).await;
+        host.ledger.prune_history(DAY);
+
+        let repeated = host.send_transfer(&create_call(0, 3, 9, "INV-7"), None).await;
+        assert!(repeated.unwrap_err().contains("by the run jan"));
+        let result = host.send_transfer(&create_call(0, 3, 6, "INV-9"), None).await;
+        if has_program_payment {
+            assert!(result.unwrap_err().contains("--ignore-pruned-keys"));
+        } else {
+            assert_eq!(result, Ok(true));
+            host.expect_rows("feb", "0,3,7,INV-10", Ok(1)).await;
+        }
+    }
+}
