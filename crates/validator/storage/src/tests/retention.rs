@@ -94,7 +94,7 @@ fn compact_encoding_keeps_every_outcome_and_extreme_value() {
         })
     });
     let operations = [&transfers[..], &[Operation::OpenAccount; 2]].concat();
-    let request = Request::new(get_request_key(EXTENSION_MARKER - 1, 1), 0, operations);
+    let request = Request::new(get_request_key(FIELDS_MARKER - 1, 1), 0, operations);
     let requests = vec![SignedRequest { request, signature: Ed25519Signature([3; 64]) }];
     let certificate = Ledger::generate(1, 1).get_batch(1).certificate.clone();
     let finalized = FinalizedBatch {
