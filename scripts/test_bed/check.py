@@ -15,7 +15,9 @@ from pathlib import Path
 from changes import find_change_errors
 from host import RECEIPTS_FILE, RESULT_FILE, hash_file, list_workload_options
 from plan import Host, JsonObject, count_validators
+from stages import summarize_stages
 from summary import find_validator_errors, summarize_validators
+from usage import summarize_usage
 
 COLD_START_S = 8
 RECOVERY_S = 5
@@ -45,6 +47,9 @@ def check_outputs(directories: list[Path], checker: str) -> int:
     benches = [result["bench"] for result in results if "bench" in result]
     report |= {"verified": not replay_error} | summarize_validators(validators)
     describe_leaders(report.get("terms", []), options.hosts, results)
+    settled_s = max(COLD_START_S, min(onsets_s, default=0) + RECOVERY_S)
+    report["stages"] = summarize_stages(results, replay.transfers, settled_s, options.duration)
+    report["usage"] = summarize_usage(results)
     if onsets_s:
         report["fault_onset_s"] = [round(min(onsets_s), 1), round(max(onsets_s), 1)]
     if vars(options).get("changes"):
@@ -112,6 +117,7 @@ def compare_balances(results: list[JsonObject], height: int, expected_sha256: st
 class Replay:
     def __init__(self, options: Namespace, checker: str, scratch: Path) -> None:
         self.options, self.checker, self.scratch = options, checker, scratch
+        self.transfers: list[dict[str, str]] = []
 
     def check_run(
         self, directories: list[Path], results: list[JsonObject], onsets_s: list[float]
@@ -128,6 +134,7 @@ class Replay:
             "replay",
             f"--cluster={cluster}",
             f"--timeline={timeline}",
+            f"--latency-sample={scratch / 'sample'}",
             f"--expected-balances={balances}",
             *list_workload_options(options),
             *list_windows(options, onsets_s),
@@ -140,6 +147,7 @@ class Replay:
         if not replay.stdout:
             return {}, replay.stderr.strip()
         report = json.loads(replay.stdout.splitlines()[-1])
+        self.transfers = list(DictReader((scratch / "sample").read_text().splitlines()))
         rows = list(DictReader(timeline.read_text().splitlines()))[: options.duration]
         latencies = [round(float(row["p99_ms"])) if row["p99_ms"] else None for row in rows]
         report["p99_ms_by_second"] = latencies

@@ -3,6 +3,7 @@
 import hashlib
 import json
 import lzma
+import os
 import shutil
 import subprocess
 import sys
@@ -16,7 +17,9 @@ from pathlib import Path
 from typing import Any
 
 from changes import ChangeSchedule
+from clock import measure_clock_offset, serve_time
 from plan import JsonObject, assign_roles, list_validator_hosts
+from usage import read_host_counters
 from validator import Validator
 
 RESULT_FILE = "host.json.xz"
@@ -25,6 +28,9 @@ RECEIPTS_FILE = "receipts.csv.xz"
 BALANCES_TIMEOUT_S = 10
 # The tables of node.toml that `devnet` fits to the hardware, and `init` leaves at their defaults.
 SIZED_TABLES = ("[threads]", "[replica]")
+LOG_FILTER = "info,fjall=warn,lsm_tree=warn,stages=debug"
+# The clocks are compared this long before the load starts.
+CLOCK_LEAD_S = 4
 
 
 def run_host(options: Namespace) -> int:
@@ -75,13 +81,16 @@ class HostRun:
 
     def run_measurement(self) -> None:
         options = self.options
+        if options.index == 0:
+            self.stack.enter_context(serve_time(options.base_port - 1))
         self.generate_cluster()
         validators = self.start_validators() if self.role.validators else []
-        pool = self.stack.enter_context(ThreadPoolExecutor(len(validators) + 1))
+        pool = self.stack.enter_context(ThreadPoolExecutor(len(validators) + 2))
         stop_event = threading.Event()
         self.stack.callback(stop_event.set)
         end_second = options.duration + options.drain + BALANCES_TIMEOUT_S
         records = [pool.submit(entry.run_schedule, end_second, stop_event) for entry in validators]
+        samples = pool.submit(self.sample_host, stop_event)
         schedule = ChangeSchedule(self, validators)
         changes = pool.submit(schedule.run_changes, stop_event) if options.changes else None
         try:
@@ -92,9 +101,26 @@ class HostRun:
             # The validators must outlast a failed client, or they would be a fault of the run.
             self.result["errors"].append(str(error))
         self.result["validators"] = [record.result() for record in records]
-        for index, validator in zip(self.role.validators, validators):
-            path = options.output / f"validator-{index}.log.xz"
-            path.write_bytes(lzma.compress(validator.read_log_tail()))
+        self.result |= samples.result()
+        for record, validator in zip(self.result["validators"], validators):
+            log_tail, record["trace"] = validator.read_log()
+            path = options.output / f"validator-{record['index']}.log.xz"
+            path.write_bytes(lzma.compress(log_tail.encode()))
+
+    def sample_host(self, stop_event: threading.Event) -> JsonObject:
+        options = self.options
+        stop_event.wait(options.start_at - CLOCK_LEAD_S - time.time())
+        offset_ms = measure_clock_offset(options.hosts[0].name, options.base_port - 1)
+        counters = []
+        for second in (0, options.duration):
+            stop_event.wait(options.start_at + second - time.time())
+            counters.append(read_host_counters())
+        return {
+            "clock_offset_ms": offset_ms,
+            "counters": counters,
+            "cpus": os.cpu_count(),
+            "members": list(self.role.members),
+        }
 
     def generate_cluster(self) -> None:
         options = self.options
@@ -165,7 +191,10 @@ class HostRun:
 
     def start_command(self, *arguments: str) -> subprocess.Popen[str]:
         command = [self.options.binary, *arguments]
-        process = subprocess.Popen(command, stdout=subprocess.PIPE, stderr=self.log, text=True)
+        environment = os.environ | {"RUST_LOG": LOG_FILTER}
+        process = subprocess.Popen(
+            command, stdout=subprocess.PIPE, stderr=self.log, text=True, env=environment
+        )
         self.stack.enter_context(process)
         self.stack.callback(process.terminate)
         return process

@@ -72,9 +72,7 @@ def summarize_costs(validators: list[JsonObject]) -> JsonObject:
     groups: dict[str, list[dict[str, float]]] = {}
     totals: Counter[str] = Counter()
     for validator in validators:
-        start, end = (validator["counters"].get(key) for key in ("start", "end"))
-        if start and end:
-            change = Counter({name: value - start.get(name, 0) for name, value in end.items()})
+        if change := get_counter_change(validator):
             totals.update(change)
             groups.setdefault(classify_work(change), []).append(compute_cost(validator, change))
     summary: JsonObject = {name: summarize_group(costs) for name, costs in groups.items()}
@@ -93,6 +91,13 @@ def summarize_costs(validators: list[JsonObject]) -> JsonObject:
             "mean_sent_mbit_s": scale_values(sizes, 8e-6 / totals["time_s"]),
         }
     return summary
+
+
+def get_counter_change(validator: JsonObject) -> Counter[str]:
+    """Empty unless `validator` was sampled at both ends of the load."""
+    start, end = (validator["counters"].get(key) for key in ("start", "end"))
+    names = end if start and end else {}
+    return Counter({name: end[name] - start.get(name, 0) for name in names})
 
 
 def classify_work(change: Counter[str]) -> str:

@@ -6,7 +6,9 @@ from changes import CHANGE_NAMES, find_change_errors, move_validator
 from check import compare_balances, list_window_rates
 from host import remove_sizing
 from plan import assign_roles, list_validator_hosts, parse_hosts, select_crashes
+from stages import HEIGHT_STAGES, summarize_stages
 from summary import find_validator_errors, summarize_validators
+from usage import CPU_STATES
 
 
 def create_validator(index, end_counters, last_term=1, is_byzantine=False):
@@ -81,6 +83,28 @@ class TestBedTest(unittest.TestCase):
         self.assertEqual(summary["voter"]["cores"], {"median": 0.4, "max": 0.4})
         self.assertEqual(summary["voter"]["sent_mbit_s"]["median"], 40)
         self.assertEqual(summary["prover"]["cores"]["median"], 6)
+
+    def test_stages_remove_clock_offsets_and_sum_to_the_latency(self):
+        def create_result(index, offset_ms, delay_ms):
+            times = {stage: 1000 + 10 * rank + delay_ms for rank, stage in enumerate(HEIGHT_STAGES)}
+            times |= {"request_arrived": 990, "proof_started": 1001, "proof_finished": 1015}
+            trace = {stage: [(7, time_ms - offset_ms)] for stage, time_ms in times.items()}
+            return {
+                "index": index,
+                "options": {"hosts": [["a"], ["b"]], "duration": 2},
+                "clock_offset_ms": offset_ms,
+                "counters": [dict.fromkeys((*CPU_STATES, "OutSegs", "RetransSegs"), 0)] * 2,
+                "members": [index],
+                "validators": [create_validator(index, {}) | {"trace": trace}],
+            }
+
+        results = [create_result(0, 0, 0), create_result(1, 300, 5)]
+        transfer = {"member": "1", "height": "7", "scheduled_us": "680000", "receipt_us": "760000"}
+        summary = summarize_stages(results, [transfer] * 100, 0, 2)
+        steps = summary["transfer_ms"]["slowest"]
+        self.assertEqual((steps["arrival"], steps["receipt"], sum(steps.values())), (10, 5, 80))
+        self.assertEqual(summary["height_ms"]["signed"]["last"], [35, 35])
+        self.assertEqual([entry["index"] for entry in summary["stragglers"]], [1])
 
     def test_late_or_exited_validator_is_an_error(self):
         validator = create_validator(0, {})

@@ -5,6 +5,7 @@ from __future__ import annotations
 import http.client
 import json
 import os
+import re
 import signal
 import ssl
 import subprocess
@@ -15,9 +16,11 @@ from pathlib import Path
 from threading import Event
 
 from plan import JsonObject, count_validators, select_crashes
+from usage import read_thread_counters
 
 CALL_TIMEOUT_S = 0.8
-LOG_TAIL_BYTES = 200_000
+LOG_TAIL_CHARACTERS = 200_000
+TRACE_LINE = re.compile(r"^.* stage=(\w+) height=(\d+) unix_us=(\d+)\n", re.MULTILINE)
 # The validator is this host's own process, so its self-signed certificate needs no check.
 OPENER = urllib.request.build_opener(
     urllib.request.ProxyHandler({}),
@@ -118,7 +121,13 @@ class Validator:
         lines = (line for line in text.splitlines() if line.startswith("silverbrook_"))
         pairs = (line.removeprefix("silverbrook_").rsplit(" ", 1) for line in lines)
         metrics = {name: float(value) for name, value in pairs if "_bucket{" not in name}
-        return {"time_s": time.time(), **usage, **metrics}
+        return {"time_s": time.time(), **usage, **metrics, **read_thread_counters(self.pid)}
 
-    def read_log_tail(self) -> bytes:
-        return self.log_path.read_bytes()[-LOG_TAIL_BYTES:]
+    def read_log(self) -> tuple[str, dict[str, list[tuple[int, int]]]]:
+        """The end of the other lines, and each stage's heights with their ms since the start."""
+        text = self.log_path.read_text(errors="replace")
+        trace: dict[str, list[tuple[int, int]]] = {}
+        for stage, height, unix_us in TRACE_LINE.findall(text):
+            time_ms = round(int(unix_us) / 1000) - self.options.start_at * 1000
+            trace.setdefault(stage, []).append((int(height), time_ms))
+        return TRACE_LINE.sub("", text)[-LOG_TAIL_CHARACTERS:], trace

@@ -11,6 +11,7 @@ use silverbrook_cli_support::table::transfers::ScheduledTransfer;
 use silverbrook_types::{Height, MemberIndex};
 
 const INFINITE_US: u64 = u64::MAX;
+const MAX_LATENCY_SAMPLE_ROWS: usize = 20_000;
 
 /// Consecutive transfers of one member, with one scheduled time, one status and consecutive positions.
 #[derive(Clone, Copy)]
@@ -141,6 +142,14 @@ pub fn write_timeline(output: impl Write, samples: &[Sample]) -> csv::Result<()>
         (second, count_transfers(&latencies_us), saved_count, percentiles)
     });
     write_rows(output, &["second", "submitted", "saved", "p50_ms", "p99_ms", "max_ms"], rows)
+}
+
+pub fn write_latency_sample(output: impl Write, samples: &[Sample]) -> csv::Result<()> {
+    let step = samples.len().div_ceil(MAX_LATENCY_SAMPLE_ROWS).max(1);
+    let rows = samples.iter().step_by(step).filter_map(|sample| {
+        Some((sample.member, sample.status.get_position()?.0, sample.get_interval_us()?))
+    });
+    write_rows(output, &["member", "height", "scheduled_us", "receipt_us"], rows)
 }
 
 /// The nearest-rank percentile, which is infinite for an empty list.

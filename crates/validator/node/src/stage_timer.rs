@@ -1,7 +1,7 @@
-//! Times each height's way through the replica, for the stage metrics.
+//! Times each height's way through the replica, for the stage metrics and the trace.
 
 use std::collections::BTreeMap;
-use std::time::Instant;
+use std::time::{Instant, SystemTime};
 
 use silverbrook_replica::Progress;
 use silverbrook_types::{Height, Record};
@@ -60,6 +60,27 @@ impl StageTimer {
         if let Some(signed) = times.signed {
             metrics.record_stage("finality", signed.elapsed());
         }
+        for (stage, time) in [
+            ("proposed", Some(times.proposed)),
+            ("ordered", times.ordered),
+            ("proved", times.proved),
+            ("signed", times.signed),
+            ("certified", times.certified),
+            ("finalized", Some(Instant::now())),
+        ] {
+            time.inspect(|&time| trace_stage(stage, height, time));
+        }
         times.ordered
     }
+}
+
+/// Logs that `height` reached `stage` at `time`, if the log filter has `stages=debug`.
+pub(crate) fn trace_stage(stage: &str, height: Height, time: Instant) {
+    let get_unix_time = || SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+    tracing::debug!(
+        target: "stages",
+        %stage,
+        %height,
+        unix_us = %get_unix_time().saturating_sub(time.elapsed()).as_micros(),
+    );
 }

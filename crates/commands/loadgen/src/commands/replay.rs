@@ -17,7 +17,7 @@ use silverbrook_cli_support::table::receipts::{RowStatus, read_receipts};
 use crate::get_signer;
 use crate::packed_receipts::read_packed_receipts;
 use crate::replay::{check_by_replay, collect_balances, replay_rows};
-use crate::report::{Report, Sample, write_timeline};
+use crate::report::{Report, Sample, write_latency_sample, write_timeline};
 use crate::workload::Workload;
 
 #[derive(clap::Args)]
@@ -52,6 +52,9 @@ pub struct Arguments {
     /// Write each second's throughput and latency
     #[arg(long, value_name = "CSV")]
     timeline: Option<PathBuf>,
+    /// Write the member, height, scheduled time and receipt time of up to 20,000 saved transfers, evenly spaced
+    #[arg(long, value_name = "CSV")]
+    latency_sample: Option<PathBuf>,
     /// Time limit for reading the balances
     #[arg(long, value_name = "SECONDS", default_value = "60", value_parser = parse_seconds)]
     timeout: Duration,
@@ -80,6 +83,11 @@ impl Arguments {
         if let Some(path) = &self.timeline {
             let mut file = OutputFile::create(path, has_header("second,submitted,"))?;
             write_timeline(&mut file, &samples)?;
+            file.commit()?;
+        }
+        if let Some(path) = &self.latency_sample {
+            let mut file = OutputFile::create(path, has_header("member,height,scheduled_us,"))?;
+            write_latency_sample(&mut file, &samples)?;
             file.commit()?;
         }
         let report = Report::new(&samples);

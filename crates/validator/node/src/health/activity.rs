@@ -104,6 +104,7 @@ fn record_request_latencies(
 ) {
     let keys = finalized.batch.requests.iter().map(|signed| signed.request.key);
     for arrived_at in handles.health.request_timer.take_arrivals(keys) {
+        crate::stage_timer::trace_stage("request_arrived", finalized.header().height, arrived_at);
         handles.metrics.record_stage("submit_to_saved", arrived_at.elapsed());
         if let Some(duration) =
             ordered_at.and_then(|ordered_at| ordered_at.checked_duration_since(arrived_at))

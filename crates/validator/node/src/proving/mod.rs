@@ -26,6 +26,7 @@ use crate::identity::Identity;
 use crate::memory::{release_idle_memory, retain_memory};
 use crate::metrics::Metrics;
 use crate::read_store::ReadStore;
+use crate::stage_timer::trace_stage;
 use crate::supervisor::{Priority, Supervisor};
 use crate::{NodeConfig, NodeError};
 
@@ -320,6 +321,9 @@ impl Scheduler {
                 if let Some(handles) = handles.upgrade() {
                     handles.metrics.record_stage("proving_queue", started_at - queued.queued_at);
                     handles.metrics.record_stage("proving", started_at.elapsed());
+                    let height = queued.witness.transition.height;
+                    trace_stage("proof_started", height, started_at);
+                    trace_stage("proof_finished", height, Instant::now());
                     submit_proof(&handles, batch_id, &queued, stark);
                 }
                 finished.send(pool).ok();
