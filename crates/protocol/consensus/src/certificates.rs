@@ -4,7 +4,7 @@
 //! `NewCertificates::verify` on a worker thread, leaves it nothing to verify.
 
 use silverbrook_types::{
-    Committee, QuorumCertificate, TermCertificate, TimeoutCertificate, ValidatorIndex,
+    Committee, QuorumCertificate, Round, Term, TermCertificate, TimeoutCertificate, ValidatorIndex,
     VerificationError, Verified,
 };
 
@@ -62,6 +62,13 @@ impl ConsensusMessage {
 impl NewCertificates {
     pub fn is_empty(&self) -> bool {
         *self == Self::default()
+    }
+
+    /// The term that these certificates end, and their highest round.
+    pub fn get_position(&self) -> (Option<Term>, Option<Round>) {
+        let quorum_round = self.quorum.as_ref().map(|quorum| quorum.statement.round);
+        let timeout_round = self.timeout.as_ref().map(|timeout| timeout.round);
+        (self.term.as_ref().map(|term| term.statement.term), quorum_round.max(timeout_round))
     }
 
     pub fn verify(self, committee: &Committee) -> Result<VerifiedCertificates, VerificationError> {

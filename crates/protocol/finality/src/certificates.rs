@@ -40,6 +40,15 @@ impl CertificateStore {
         self.highest.statement.height
     }
 
+    /// The highest height up to which each is finalized or has a certificate.
+    pub fn get_contiguous_height(&self) -> Height {
+        let mut height = self.finalized_height;
+        while self.certificates.contains_key(&height.next()) {
+            height = height.next();
+        }
+        height
+    }
+
     pub fn get_certificate(&self, height: Height) -> Option<&Verified<FinalityCertificate>> {
         self.certificates.get(&height)
     }

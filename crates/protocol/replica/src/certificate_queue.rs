@@ -1,13 +1,15 @@
 //! Messages that wait for a worker to verify their certificates.
 //!
-//! One message is verified at a time, so a certificate that many peers send is verified once.
+//! One job runs at a time, so a certificate that many peers send is verified once. It takes those of
+//! all waiting messages, so a message waits for at most two jobs, however slowly the machine runs them.
 
-use std::collections::VecDeque;
+use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, VecDeque};
 
 use silverbrook_consensus::{CertificateRefs, NewCertificates, VerifiedCertificates};
 use silverbrook_types::limits::MAX_UNFINALIZED_BATCHES;
 use silverbrook_types::{
-    Committee, FinalityCertificate, ValidatorIndex, VerificationError, Verified,
+    Committee, FinalityCertificate, Height, ValidatorIndex, VerificationError, Verified,
 };
 
 use crate::Message;
@@ -18,58 +20,108 @@ const MAX_MESSAGES_PER_PEER: usize = 4 * MAX_UNFINALIZED_BATCHES as usize;
 
 #[derive(Default)]
 pub struct CertificateQueue {
-    /// The first is being verified.
     messages: VecDeque<(ValidatorIndex, Message)>,
+    is_verifying: bool,
 }
 
-/// The certificates of one message that would change this validator's state.
-#[derive(Clone, Debug, PartialEq)]
+/// The certificates that would change this validator's state, each with its sender.
+#[derive(Clone, Debug, Default, PartialEq)]
 pub struct UnverifiedCertificates {
-    ordering: NewCertificates,
-    finality: Option<FinalityCertificate>,
+    /// Those of the latest term and round, which usually supersede the other messages'.
+    ordering: Option<(ValidatorIndex, NewCertificates)>,
+    finality: BTreeMap<Height, (ValidatorIndex, FinalityCertificate)>,
 }
 
-pub type CertificateVerdict =
-    Result<(VerifiedCertificates, Option<Verified<FinalityCertificate>>), VerificationError>;
+#[derive(Clone, Debug, Default)]
+pub struct CertificateVerdict {
+    pub ordering: Option<(ValidatorIndex, VerifiedCertificates)>,
+    pub finality: Vec<(ValidatorIndex, Verified<FinalityCertificate>)>,
+    /// The senders of invalid certificates, once each.
+    pub offenders: BTreeMap<ValidatorIndex, VerificationError>,
+}
 
 impl CertificateQueue {
-    /// Returns whether `message` is the only one, so that the caller has to start its verification.
-    pub fn push_message(&mut self, from: ValidatorIndex, message: Message) -> bool {
-        let is_idle = self.messages.is_empty();
+    /// Queues `message` if it has a certificate that would change `state`, and otherwise returns it.
+    pub fn filter_message(
+        &mut self,
+        state: &SharedState,
+        from: ValidatorIndex,
+        message: Message,
+    ) -> Option<Message> {
+        let (ordering, finality) = select_certificates(state, &message);
+        if ordering.is_empty() && finality.is_none() {
+            return Some(message);
+        }
         let queued = self.messages.iter().filter(|(sender, _)| *sender == from);
         if self.messages.len() < MAX_MESSAGES_PER_PEER || queued.count() < MAX_MESSAGES_PER_PEER {
             self.messages.push_back((from, message));
         }
-        is_idle
+        None
     }
 
-    /// The verified message, and then those that waited for it.
+    /// The input of the next job, unless one is running. Answer with [`Self::take_messages`].
+    pub fn start_verification(&mut self, state: &SharedState) -> Option<UnverifiedCertificates> {
+        if self.messages.is_empty() || std::mem::replace(&mut self.is_verifying, true) {
+            return None;
+        }
+        let mut certificates = UnverifiedCertificates::default();
+        for (from, message) in &self.messages {
+            let (ordering, finality) = select_certificates(state, message);
+            let highest = certificates.ordering.as_ref().map(|(_, it)| it.get_position());
+            if !ordering.is_empty() && Some(ordering.get_position()) > highest {
+                certificates.ordering = Some((*from, ordering));
+            }
+            if let Some(finality) = finality {
+                let entry = certificates.finality.entry(finality.statement.height);
+                entry.or_insert_with(|| (*from, finality.clone()));
+            }
+        }
+        Some(certificates)
+    }
+
+    /// The caller has adopted the result of the job, and filters these messages again.
     pub fn take_messages(&mut self) -> VecDeque<(ValidatorIndex, Message)> {
-        std::mem::take(&mut self.messages)
+        std::mem::take(self).messages
     }
 }
 
 impl UnverifiedCertificates {
-    /// `None` if `message` has no such certificate.
-    pub fn select(state: &SharedState, message: &Message) -> Option<Self> {
-        let (ordering, finality) = match message {
-            Message::Consensus(message) => (message.get_certificates(), None),
-            Message::FinalityCertificate(finality) => (CertificateRefs::default(), Some(finality)),
-            Message::Status { status, .. } => {
-                ((&status.certificates).into(), Some(&status.highest_finality))
-            }
-            Message::RejoinReply { report, finalized, .. } => {
-                ((&report.certificates).into(), Some(finalized))
-            }
-            _ => return None,
-        };
-        let ordering = state.consensus.select_new(ordering);
-        let finality = finality.filter(|finality| state.certificates.is_new(finality)).cloned();
-        (finality.is_some() || !ordering.is_empty()).then_some(Self { ordering, finality })
-    }
-
+    /// Verifies nothing of a sender after its first invalid certificate.
     pub fn verify(self, committee: &Committee) -> CertificateVerdict {
-        let finality = self.finality.map(|certificate| certificate.verify(committee));
-        Ok((self.ordering.verify(committee)?, finality.transpose()?))
+        let mut verdict = CertificateVerdict::default();
+        if let Some((sender, certificates)) = self.ordering {
+            match certificates.verify(committee) {
+                Ok(verified) => verdict.ordering = Some((sender, verified)),
+                Err(error) => drop(verdict.offenders.insert(sender, error)),
+            }
+        }
+        for (sender, certificate) in self.finality.into_values() {
+            if let Entry::Vacant(offender) = verdict.offenders.entry(sender) {
+                match certificate.verify(committee) {
+                    Ok(verified) => verdict.finality.push((sender, verified)),
+                    Err(error) => _ = offender.insert(error),
+                }
+            }
+        }
+        verdict
     }
+}
+
+fn select_certificates<'a>(
+    state: &SharedState,
+    message: &'a Message,
+) -> (NewCertificates, Option<&'a FinalityCertificate>) {
+    let (ordering, finality) = match message {
+        Message::Consensus(message) => (message.get_certificates(), None),
+        Message::FinalityCertificate(finality) => (CertificateRefs::default(), Some(finality)),
+        Message::Status { status, .. } => {
+            ((&status.certificates).into(), Some(&status.highest_finality))
+        }
+        Message::RejoinReply { report, finalized, .. } => {
+            ((&report.certificates).into(), Some(finalized))
+        }
+        _ => (CertificateRefs::default(), None),
+    };
+    let finality = finality.filter(|finality| state.certificates.is_new(finality));
+    (state.consensus.select_new(ordering), finality)
 }

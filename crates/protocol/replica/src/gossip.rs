@@ -191,7 +191,7 @@ impl Gossip {
             return;
         }
         // The status itself carries the highest certificate.
-        let certificates = view.certificates.iterate_above(status.finalized_height);
+        let certificates = view.certificates.iterate_above(status.contiguous_height);
         for certificate in certificates.take(MAX_REPLY_CERTIFICATES) {
             if certificate.statement.height < view.certificates.get_certified_height() {
                 outbox.send(from, Message::FinalityCertificate(certificate.clone()));
@@ -261,7 +261,7 @@ impl Gossip {
         let status = Box::new(PeerStatus {
             certificates: view.consensus.get_certificates(),
             highest_finality: view.certificates.highest().clone(),
-            finalized_height: view.finality.tip().height,
+            contiguous_height: view.certificates.get_contiguous_height(),
             proved_height: view.finality.get_proved_height(),
             profile: self.profiles.own(),
             site: self.site,

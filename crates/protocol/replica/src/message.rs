@@ -89,7 +89,8 @@ pub enum Message {
 pub struct PeerStatus {
     pub certificates: Certificates,
     pub highest_finality: FinalityCertificate,
-    pub finalized_height: Height,
+    /// The sender needs no finality certificate up to this height.
+    pub contiguous_height: Height,
     pub proved_height: Height,
     pub profile: Profile,
     /// The lowest label that the sender has drawn or heard from a nearby peer (rule B1).

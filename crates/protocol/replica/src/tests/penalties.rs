@@ -3,7 +3,7 @@ use std::sync::Arc;
 use silverbrook_mempool::ReportId;
 use silverbrook_simulator::mocks::{MockProofSystem, MockSigner, create_members};
 use silverbrook_simulator::{Circuit, ProverModel};
-use silverbrook_types::{ChangeError, Epoch, MemberIndex};
+use silverbrook_types::{ChangeError, Epoch, FinalityCertificate, MemberIndex};
 
 use super::*;
 use crate::job::{JobResult, Verdict};
@@ -75,4 +75,26 @@ fn b5_change_that_another_clock_accepts_leads_to_no_ban() {
             is_peer_muted(|replica, now| replica.handle_job_result(now, JobResult(verdict)));
         assert_eq!(is_muted, expected, "{error}");
     }
+}
+
+/// A slow machine takes longer for a job than the leader for a certificate.
+#[test]
+fn b5_one_job_verifies_the_certificates_of_all_waiting_messages() {
+    let (context, now) = (create_context(), create_time(0));
+    let mut replica =
+        Replica::new(context.clone(), Default::default(), Default::default(), 0, now).unwrap();
+    for sender in 1..4 {
+        let mut certificate = FinalityCertificate::genesis(&context.committee).into_inner();
+        certificate.statement.height = Height(sender.into());
+        let message = Message::FinalityCertificate(certificate);
+        replica.handle_message(now, ValidatorIndex(sender), message);
+    }
+    replica.handle_tick(now);
+    for output in Vec::from_iter(std::iter::from_fn(|| replica.poll_output())) {
+        if let Output::Job(job) = output {
+            replica.handle_job_result(now, job.run(&context));
+        }
+    }
+    let outputs = std::iter::from_fn(|| replica.poll_output());
+    assert_eq!(outputs.filter(|output| matches!(output, Output::Mute { .. })).count(), 3);
 }
