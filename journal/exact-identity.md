@@ -50,6 +50,24 @@ The disaster test then failed for seeds 4 and 5. The index had recorded nothing 
 validator on a pruned ledger stopped a host that had missed nothing. Ignoring that gap would pay a program's invoice again, and storing those payments would
 make the index grow with them. So the index records the height through which the feed has none. A member with such a pruned payment still needs its validator.
 
+## Three gaps in the first version
+
+Model-made tests on a devnet found these. Each was an exception to the rule, so each fix removes the exception.
+
+| Exception | Result | Now |
+| --- | --- | --- |
+| `--skip-paid` ignored the payer and the reference | With ids that number each file's rows, next month's rent was reported as paid | Every field is compared |
+| A keyed payment counted by its amount only with a text reference | A row paid again what a program, or `transfer --key` of format 4, had paid | All count. A member whose programs pay many equal amounts needs strict ids |
+| Only corrected rows were compared with their own run | A row that was appended to a paid file was paid again | A run records a digest of its file, and any change makes every unsent row comparable |
+
+The first digest counts, not the last. Otherwise `--skip-paid` would record the changed file, and its retry would pay the held rows.
+An index of format 4 cannot be trusted to be complete, but it may be the only record of pruned payments. So a migration keeps its entries, reads the
+checked payments again, and searches the old heights by amount. A gap in those heights matters for 65 days.
+
+Two keys with one reference stay two payments. Refusing them would stop every script that pays instalments, and `/v1/transfers` pays them anyway.
+
+The property test now also prunes, starts from release 1, and follows the printed advice. It catches eleven planted faults.
+
 ## Cost
 
 The index held every payment of the member. It now holds the checked ones, and a check asks the member's validator for the others. After 954,500 gateway transfers in 1,909 calls,

@@ -43,6 +43,7 @@ impl RetentionArguments {
             expiry,
             key_retention: Duration::from_hours(24) * self.key_retention_days.into(),
             ignores_pruned_keys: self.ignore_pruned_keys,
+            ..SubmitterConfig::default()
         }
     }
 }
@@ -57,7 +58,7 @@ impl CommandSubmitter {
         timeout: Duration,
     ) -> anyhow::Result<Result<Self, SubmitterError>> {
         let (mut started, deadline) =
-            (Self::start(session, signer, config, Instant::now()).await?, Instant::now() + timeout);
+            (Self::start(session, signer, &config, Instant::now()).await?, Instant::now() + timeout);
         loop {
             if let Err(error) = started.submitter.synchronize_cache(timeout).await {
                 return Ok(Err(error));
@@ -68,7 +69,7 @@ impl CommandSubmitter {
             } else if Instant::now() >= deadline {
                 return Ok(Err(SubmitterError::Locked));
             }
-            started = Self::start(session, signer, config, deadline).await?;
+            started = Self::start(session, signer, &config, deadline).await?;
         }
     }
 
@@ -76,7 +77,7 @@ impl CommandSubmitter {
     async fn start(
         session: &Session,
         signer: &RequestSigner,
-        config: SubmitterConfig,
+        config: &SubmitterConfig,
         deadline: Instant,
     ) -> anyhow::Result<Self> {
         let (root, member) = (session.client.committee().genesis_root(), signer.member());
@@ -101,7 +102,7 @@ impl CommandSubmitter {
         };
         let client = session.get_member_client(member)?;
         cache.clear_if_discarded(&client).await?;
-        let submitter = Submitter::start(client, signer.clone(), cache, config)?;
+        let submitter = Submitter::start(client, signer.clone(), cache, config.clone())?;
         Ok(Self { submitter, _temporary_directory: temporary_directory, is_cache_locked })
     }
 }

@@ -22,7 +22,7 @@ pub struct PaymentSearch {
 pub enum PaymentQuery {
     /// `reference` is compared byte for byte with a text, or with the decimal digits of a number above 0.
     Reference { to: AccountId, reference: String },
-    /// A transfer of a request with keys matches only if its reference is a text.
+    /// Matches no transfer that is older than `since_ms`.
     Amount { to: AccountId, amount: Amount, since_ms: u64 },
 }
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use silverbrook_client::{Client, HistoryReader, RequestSigner};
 use silverbrook_fair_semaphore::FairSemaphore;
-use silverbrook_submitter::{Owner, Submitter, SubmitterHooks};
+use silverbrook_submitter::{Owner, Submitter, SubmitterConfig};
 use silverbrook_types::{MemberIndex, ValidatorIndex};
 use tokio::task::block_in_place;
 use tokio::time::sleep;
@@ -71,13 +71,14 @@ impl GatewayState {
         tokens.reload_file();
         let call_log = config.call_log_file.clone().map(CallLog::open).transpose()?;
         let release1_store = release1_store.map(Arc::new);
-        let hooks = SubmitterHooks {
+        let submitter_config = SubmitterConfig {
             policy: Some(tokens.clone()),
             release1_database: release1_store.clone().map(|store| store as _),
+            ..config.submitter
         };
         let paid_rows = PaidRowFinder::new(config, &client, signer.clone());
         let mut submitter =
-            Submitter::start_with_hooks(client.clone(), signer, cache, config.submitter, hooks)?;
+            Submitter::start(client.clone(), signer, cache, submitter_config)?;
         let resumed_origins = submitter.take_resumed_origins();
         let gateway = Arc::new(Self {
             call_log,

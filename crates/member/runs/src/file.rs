@@ -5,7 +5,7 @@ use std::collections::HashMap;
 use silverbrook_table::{Row, Schema, parse_table_with_titles};
 use silverbrook_types::limits::MAX_REQUEST_OPERATIONS;
 use silverbrook_types::{
-    AccountId, Amount, Height, Outcome, Reference, Transfer, format_cell, parse_cell,
+    AccountId, Amount, Height, KeyDigest, Outcome, Reference, Transfer, format_cell, parse_cell,
 };
 
 use crate::fingerprint::Fingerprint;
@@ -190,6 +190,14 @@ impl PaymentFile {
             is_held: false,
             call_class: None,
         })
+    }
+
+    /// A digest of the contents of all payments, in any order. `None` for a file of rejected rows, which is only a
+    /// part of its run.
+    pub(crate) fn compute_digest(&self) -> Option<KeyDigest> {
+        let mut contents = Vec::from_iter(self.payments.iter().map(|payment| payment.contents));
+        contents.sort_unstable();
+        self.origin.is_none().then(|| KeyDigest::compute("file contents", &contents))
     }
 
     pub(crate) fn get_rows(&self, payment: &Payment) -> &[PaymentRow] {

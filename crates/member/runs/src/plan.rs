@@ -2,7 +2,7 @@
 //!
 //! 1. A row is paid if its run has paid a row with its identity and contents.
 //! 2. The file holds every row that its run has paid. Otherwise it was edited, or is another run.
-//! 3. No unpaid row matches a payment outside the run, nor a corrected rejected row one within it.
+//! 3. No unpaid row matches a payment outside the run, nor one within it if the file has changed.
 //! 4. No payment that could change these answers is unknown because of pruning.
 //!
 //! `--skip-paid` counts or holds the rows that break rule 3. `--repeat` leaves of that rule only equal ids.
@@ -93,7 +93,11 @@ pub(crate) fn plan_run(
     let corrected = list_corrected(unpaid.clone(), &rejected);
     let (corrected, earlier) = match file.origin {
         Some(_) => (corrected, unmatched.earlier),
-        None => (select_corrections(file, corrected, &paid, &rejected), paid.clone()),
+        None => match stored.file_digest {
+            Some(digest) if Some(digest) == file.compute_digest() => Default::default(),
+            Some(_) => (corrected, paid.clone()),
+            None => (select_corrections(file, corrected, &paid, &rejected), paid.clone()),
+        },
     };
     if !corrected.is_empty() {
         let others = &TransferSet::new(earlier.into_iter().flatten());
@@ -146,7 +150,7 @@ impl Plan {
         {
             let mut records = Vec::new();
             for row_index in payment.rows.clone().filter(|it| rules.get(it) == Some(&Rule::Id)) {
-                let saved = find_strict_payment(index, file, payment, row_index, &mut counted)?;
+                let saved = find_identical_payment(index, file, payment, row_index, &mut counted)?;
                 records.extend(saved.map(|saved| Some(RowRecord::new(&saved))));
             }
             if records.len() == payment.rows.len() {
@@ -205,9 +209,9 @@ impl Plan {
     }
 }
 
-/// A payment with the strict id, the payee and the amount of a row. Adds its position to `counted`, since the
-/// rows of a linked group may share an id.
-fn find_strict_payment(
+/// A payment that has the strict id of a row, and equals it in every field. Adds its position to `counted`, since
+/// the rows of a linked group may share an id.
+fn find_identical_payment(
     index: &Index,
     file: &PaymentFile,
     payment: &Payment,
@@ -217,14 +221,14 @@ fn find_strict_payment(
     let Some(id) = payment.get_row_id(row_index).filter(|id| id.recorded.is_strict) else {
         return Ok(None);
     };
-    let (credit, mut found) = (get_credit(&file.rows[row_index].transfer), None);
+    let (row, mut found) = (&file.rows[row_index], None);
     // A row of an earlier format has this id's key only if it has the same text.
     for (fingerprint, class) in
         [(id.recorded.fingerprint, Class::StrictRow), (compute_key_fingerprint(id.key), Class::Row)]
     {
         index.visit_transfers(fingerprint, class, |saved| {
             if found.is_none()
-                && get_credit(&saved.transfer) == credit
+                && saved.is_identical(row)
                 && counted.insert(saved.get_position())
             {
                 found = Some(saved);
@@ -247,8 +251,8 @@ fn list_corrected<'a>(mut payments: Vec<&'a Payment>, rejected: &[SavedGroup]) -
     payments
 }
 
-/// The possible corrections among `payments` of a run's whole file. If `file` lacks a rejected row, any row
-/// that the run has not sent may be its correction, whatever their fields are.
+/// The possible corrections among `payments`, for a run that has recorded no digest of its file. If `file` lacks
+/// a rejected row, any row that the run has not sent may be its correction, whatever their fields are.
 fn select_corrections<'a>(
     file: &PaymentFile,
     mut payments: Vec<&'a Payment>,

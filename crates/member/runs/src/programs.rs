@@ -13,7 +13,8 @@ use silverbrook_types::{Height, Reference, RequestId, Transfer};
 
 use crate::error::Result;
 use crate::fingerprint::Fingerprint;
-use crate::matching::{Class, TransferSet, iterate_queries};
+use crate::index::Progress;
+use crate::matching::{AMOUNT_WINDOW_MS, Class, Rule, TransferSet, iterate_queries};
 use crate::record::{SavedTransfer, Source};
 use crate::{Index, Ledger, LedgerTime, PaymentFile};
 
@@ -71,24 +72,49 @@ impl<'a> ProgramPayments<'a> {
         if index.read_progress()?.program_height >= self.height {
             index.advance_program_height(ledger, end).await?;
         }
-        let after = self.height.max(index.read_progress()?.program_height);
-        if after >= end {
-            return Ok(false);
+        let Progress { program_height, migrated_height, .. } = index.read_progress()?;
+        let mut has_changed = false;
+        // Only an amount finds the payments that a migrated index lacks.
+        if self.height < migrated_height && self.is_compared_by_amount() {
+            has_changed = self.search_heights(ledger, index, self.height, migrated_height).await?;
+            self.gap.take_if(|gap| gap.timestamp_ms + AMOUNT_WINDOW_MS < ledger.get_time_ms());
+            self.height = migrated_height;
         }
+        let after = self.height.max(program_height);
+        if after < end {
+            has_changed |= self.search_heights(ledger, index, after, end).await?;
+            self.height = end;
+        }
+        Ok(has_changed)
+    }
+
+    /// Whether a row can match a keyed payment by its amount.
+    fn is_compared_by_amount(&self) -> bool {
+        let mut classes = (self.file.payments.iter())
+            .flat_map(|it| it.rows.clone().map(|row_index| self.file.get_class(it, row_index)));
+        classes.any(|class| class.is_compared(Class::Keyed, Rule::Amount))
+    }
+
+    /// Returns whether it found a payment or a gap.
+    async fn search_heights(
+        &mut self,
+        ledger: &impl Ledger,
+        index: &Index,
+        after: Height,
+        end: Height,
+    ) -> Result<bool> {
         // For a large file, a few new heights take fewer calls than its queries.
         let is_feed_shorter = end.0 - after.0 < (self.file.rows.len() / MAX_PAYMENT_QUERIES) as u64;
         let found = match is_feed_shorter {
             true => None,
             false => self.search_validator(ledger, index, after, end).await?,
         };
-        let has_changed = match found {
+        match found {
             Some(found) => {
-                found.into_iter().filter(|it| self.insert_payment(it.clone())).count() > 0
+                Ok(found.into_iter().filter(|it| self.insert_payment(it.clone())).count() > 0)
             }
-            None => self.search_feed(ledger, index, after, end).await?,
-        };
-        self.height = end;
-        Ok(has_changed)
+            None => self.search_feed(ledger, index, after, end).await,
+        }
     }
 
     /// `None` if the member's validator gives no complete answer.

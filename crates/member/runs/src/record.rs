@@ -2,6 +2,8 @@
 //!
 //! A request's [`Header`] is split over the annotations of its calls without operations.
 
+use std::io;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use itertools::Itertools;
 use silverbrook_submitter::CallRecord;
@@ -15,12 +17,19 @@ use crate::fingerprint::Fingerprint;
 use crate::matching::Class;
 use crate::name::RunId;
 use crate::row_id::{IdKind, RecordedId, compute_key_fingerprint};
-use crate::{LedgerTime, RunName};
+use crate::{LedgerTime, PaymentRow, RunName};
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) enum Header {
     /// The first request that follows a plan.
-    Opening { name: RunName, is_repeat: bool, checkpoint: Checkpoint },
+    Opening {
+        name: RunName,
+        is_repeat: bool,
+        checkpoint: Checkpoint,
+        /// See [`PaymentFile::compute_digest`](crate::PaymentFile). Formats 3 and 4 end before this field.
+        #[borsh(deserialize_with = "deserialize_trailing_field")]
+        file_digest: Option<KeyDigest>,
+    },
     /// Each further one.
     Continuation(RunId),
     /// A command's single call, in formats 3 and 4.
@@ -112,7 +121,7 @@ impl Header {
         let run: Version2Annotation = borsh::from_slice(&request.calls.first()?.annotation).ok()?;
         let name = run.scope.unwrap_or_else(|| RunId::compute("version 2 run", &run)).into();
         let is_repeat = run.repeat_height.is_some();
-        Some(Self::Opening { name, is_repeat, checkpoint: Checkpoint::default() })
+        Some(Self::Opening { name, is_repeat, checkpoint: Checkpoint::default(), file_digest: None })
     }
 
     /// Calls without operations, among whose keys are all of `guard_keys`, which is not empty.
@@ -195,6 +204,12 @@ impl SavedTransfer {
         Reference::new(self.transfer.reference, self.text_reference.as_ref())
     }
 
+    /// Whether every field that the ledger keeps of a transfer equals that of `row`.
+    pub fn is_identical(&self, row: &PaymentRow) -> bool {
+        Transfer { reference: row.transfer.reference, ..self.transfer } == row.transfer
+            && self.get_reference() == row.reference
+    }
+
     pub fn get_run(&self) -> Option<RunId> {
         if let Source::Run(id) = self.source { Some(id) } else { None }
     }
@@ -217,8 +232,7 @@ impl SavedTransfer {
         }
     }
 
-    /// Empty for a rejected transfer. Programs pay so many equal amounts that their keyed payments are found
-    /// by the amount only if the reference is a text.
+    /// Empty for a rejected transfer.
     pub fn list_fingerprints(&self) -> Vec<Fingerprint> {
         if !self.outcome.is_payment() {
             return Vec::new();
@@ -233,10 +247,17 @@ impl SavedTransfer {
             Some(IdKind::Group) | None => [None; 2],
         };
         let by_reference = Fingerprint::from_reference(&self.transfer, &self.get_reference());
-        let by_amount = (self.source != Source::Program || self.text_reference.is_some())
-            .then(|| Fingerprint::from_amount(&self.transfer));
+        let by_amount = Some(Fingerprint::from_amount(&self.transfer));
         by_id.into_iter().chain([by_reference, by_amount]).flatten().collect()
     }
+}
+
+fn deserialize_trailing_field<T: BorshDeserialize + Default>(
+    reader: &mut impl io::Read,
+) -> io::Result<T> {
+    let mut bytes = Vec::new();
+    reader.read_to_end(&mut bytes)?;
+    if bytes.is_empty() { Ok(T::default()) } else { borsh::from_slice(&bytes) }
 }
 
 /// A height has at most 40 bits, and an index within a batch fewer than 20.

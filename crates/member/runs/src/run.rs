@@ -307,6 +307,7 @@ impl<L: Ledger> RunPayment<'_, L> {
             name: self.result.name.clone(),
             is_repeat: self.options.intent.is_repeat,
             checkpoint: Checkpoint { height: self.checked.height, ..Checkpoint::default() },
+            file_digest: self.file.compute_digest(),
         });
         let (mut free_guards, mut end) = (vec![&guard_keys[..]], Some(RunEnd::Finished));
         let mut has_lost = false;

@@ -149,7 +149,7 @@ mod tests {
     use silverbrook_types::{TransferKey, ValidatorIndex};
 
     use super::*;
-    use crate::{KeyCache, SubmitterConfig, SubmitterHooks};
+    use crate::{KeyCache, SubmitterConfig};
 
     const TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -168,8 +168,8 @@ mod tests {
         ledger.records.lock().behaviours = behaviours;
 
         let directory = tempfile::tempdir().unwrap();
-        let (cache, hooks) = (KeyCache::open(directory.path()).unwrap(), SubmitterHooks::default());
-        let state = State::open(client, signer, cache, SubmitterConfig::default(), hooks).unwrap();
+        let cache = KeyCache::open(directory.path()).unwrap();
+        let state = State::open(client, signer, cache, SubmitterConfig::default()).unwrap();
         let waiters = join_all((0..100).map(|_| state.barrier.confirm_height()));
         let heights = tokio::select! {
             biased;

@@ -66,7 +66,7 @@ const CALL_STORE_TIMEOUT: Duration = Duration::from_secs(5);
 
 type Result<T> = std::result::Result<T, SubmitterError>;
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone)]
 pub struct SubmitterConfig {
     /// Time from accepting a call to its expiry. At most 120 s, less the clock error.
     pub expiry: Duration,
@@ -74,11 +74,6 @@ pub struct SubmitterConfig {
     pub key_retention: Duration,
     /// The caller's assertion that no key from pruned history, or from release 1, is used again.
     pub ignores_pruned_keys: bool,
-}
-
-/// What a submitter asks the program around it.
-#[derive(Default)]
-pub struct SubmitterHooks {
     /// `None` permits every call.
     pub policy: Option<Arc<dyn CallPolicy>>,
     pub release1_database: Option<Arc<dyn Release1Database>>,
@@ -153,7 +148,6 @@ struct State {
     client: Client,
     signer: RequestSigner,
     config: SubmitterConfig,
-    hooks: SubmitterHooks,
     cache: KeyCache,
     disk: DiskMonitor,
     view: watch::Sender<LaneView>,
@@ -196,6 +190,8 @@ impl Default for SubmitterConfig {
             expiry: DEFAULT_EXPIRY,
             key_retention: Duration::from_hours(24) * DEFAULT_KEY_RETENTION_DAYS.into(),
             ignores_pruned_keys: false,
+            policy: None,
+            release1_database: None,
         }
     }
 }
@@ -218,17 +214,7 @@ impl Submitter {
         cache: KeyCache,
         config: SubmitterConfig,
     ) -> Result<Self> {
-        Self::start_with_hooks(client, signer, cache, config, SubmitterHooks::default())
-    }
-
-    pub fn start_with_hooks(
-        client: Client,
-        signer: RequestSigner,
-        cache: KeyCache,
-        config: SubmitterConfig,
-        hooks: SubmitterHooks,
-    ) -> Result<Self> {
-        let state = Arc::new(State::open(client, signer, cache, config, hooks)?);
+        let state = Arc::new(State::open(client, signer, cache, config)?);
         let (queue, calls) = mpsc::unbounded_channel();
         let mut resumed_origins = Vec::new();
         for call in state.recover_calls()? {
@@ -466,7 +452,6 @@ impl State {
         signer: RequestSigner,
         cache: KeyCache,
         config: SubmitterConfig,
-        hooks: SubmitterHooks,
     ) -> Result<Self> {
         // Reports an invalid `config.expiry` before the first call does.
         signer.sign_request(vec![Operation::OpenAccount], config.expiry)?;
@@ -487,7 +472,6 @@ impl State {
             client,
             signer,
             config,
-            hooks,
             cache,
             disk: DiskMonitor::default(),
             view: watch::Sender::new(LaneView { cursor, is_caught_up: false }),
@@ -522,7 +506,7 @@ impl State {
 
     fn is_permitted(&self, submission: &Submission) -> bool {
         submission.is_refusal()
-            || self.hooks.policy.as_ref().is_none_or(|policy| policy.is_permitted(submission))
+            || self.config.policy.as_ref().is_none_or(|policy| policy.is_permitted(submission))
     }
 
     async fn run_task(self: Arc<Self>, task: impl Future<Output = Result<()>>) {

@@ -65,7 +65,7 @@ pub(crate) type StoredCall = (SavedCall, Option<[u8; 16]>);
 pub(crate) struct Progress {
     /// For the runs.
     lane_height: Height,
-    /// For the other checked payments. Only format 4 left it at another height.
+    /// For the other checked payments. It is lower only after a migration.
     feed_height: Height,
     /// The last link of the lane that was pruned before it was read.
     pub gap: LedgerTime,
@@ -73,11 +73,14 @@ pub(crate) struct Progress {
     feed_gap: LedgerTime,
     /// The highest `covered_height` of a checkpoint.
     covered_height: Height,
-    /// Through this height, the index has the unchecked payments too. Format 4 stored those, and release 1
+    /// Through this height, the index has the unchecked payments too, but see `migrated_height`. Release 1
     /// made no others. Later heights count only while the feed shows none.
     pub program_height: Height,
     /// Both gaps are above this height.
     gap_start: Height,
+    /// Format 3 or 4 stored the payments through this height. It omitted the keyed ones without a reference, and
+    /// did not tell a gateway's rows from the payments of programs.
+    pub migrated_height: Height,
 }
 
 /// Where a host keeps the index of `member`, relative to its other state.

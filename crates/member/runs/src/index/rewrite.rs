@@ -48,22 +48,24 @@ impl Index {
             )?;
             let (lane_height, feed_height, gap, feed_gap, covered_height) =
                 self.read_value("SELECT value FROM progress", [])?.unwrap_or_default();
-            let program_height = feed_height;
+            // With a `feed_height` of 0, the checked payments that validators keep are read again.
             let progress = Progress {
                 lane_height,
-                feed_height,
                 gap,
                 feed_gap,
                 covered_height,
-                program_height,
-                gap_start: Height(0),
+                program_height: feed_height,
+                migrated_height: feed_height,
+                ..Progress::default()
             };
             let mut update = Update::new(self, progress);
             update.rewrite_entries()?;
             update.write_changes()?;
-            let runs: Vec<(StoredRun, Option<LedgerTime>)> =
+            let runs: Vec<(RunSummary, bool, Option<LedgerTime>)> =
                 self.list_values("SELECT value FROM runs", [])?;
-            runs.iter().try_for_each(|(run, _)| self.write_run(run))?;
+            for (summary, is_pruned, _) in runs {
+                self.write_run(&StoredRun { summary, is_pruned, file_digest: None })?;
+            }
             Ok(self.connection.pragma_update(None, "user_version", FORMAT_VERSION)?)
         })
     }
@@ -123,23 +125,19 @@ impl Index {
         self.execute_statement("DELETE FROM transfers WHERE position >= ?", start)?;
         self.execute_statement("DELETE FROM calls WHERE position >= ?", start)?;
         self.delete_fingerprints(start[0])?;
-        let mut update = Update::new(self, self.read_progress()?);
-        let Progress {
-            lane_height,
-            feed_height,
-            gap,
-            feed_gap,
-            covered_height,
-            program_height,
-            ..
-        } = &mut update.progress;
-        let gaps = [&mut gap.height, &mut feed_gap.height];
-        for value in
-            [lane_height, feed_height, covered_height, program_height].into_iter().chain(gaps)
-        {
+        let mut progress = self.read_progress()?;
+        for value in [
+            &mut progress.lane_height,
+            &mut progress.feed_height,
+            &mut progress.gap.height,
+            &mut progress.feed_gap.height,
+            &mut progress.covered_height,
+            &mut progress.program_height,
+            &mut progress.migrated_height,
+        ] {
             *value = height.min(*value);
         }
-        update.write_changes()
+        Update::new(self, progress).write_changes()
     }
 
     /// Removes the rows above `height` from the summary of `run`.

@@ -1,6 +1,7 @@
 //! The summaries of runs.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use silverbrook_types::KeyDigest;
 
 use super::Index;
 use super::integrity::encode_value;
@@ -14,6 +15,8 @@ pub(crate) struct StoredRun {
     pub summary: RunSummary,
     /// Whether the index lacks some of the paid rows.
     pub is_pruned: bool,
+    /// Of the file from which the run paid its first row. `None` if that was not recorded.
+    pub file_digest: Option<KeyDigest>,
 }
 
 impl Index {
@@ -34,7 +37,8 @@ impl Index {
     /// An unknown run has paid nothing.
     pub(crate) fn read_run(&self, id: RunId) -> Result<StoredRun> {
         let stored = self.read_value("SELECT value FROM runs WHERE id = ?", [id.0])?;
-        Ok(stored.unwrap_or(StoredRun { summary: RunSummary::new(id.into()), is_pruned: false }))
+        let summary = RunSummary::new(id.into());
+        Ok(stored.unwrap_or(StoredRun { summary, is_pruned: false, file_digest: None }))
     }
 
     /// Gives `name` the id under which the ledger has its run, or else one that no other run has.
@@ -54,7 +58,7 @@ impl Index {
             // A writer with a gap of its own may know fewer rows.
             if summary.row_count >= run.summary.row_count {
                 let is_pruned = run.is_pruned || summary.row_count > run.summary.row_count;
-                self.write_run(&StoredRun { summary, is_pruned })?;
+                self.write_run(&StoredRun { summary, is_pruned, ..run })?;
             }
         }
         Ok(())

@@ -193,15 +193,16 @@ impl<'a> Update<'a> {
         gaps: [Option<LedgerTime>; 2],
         Range { start, end }: Range<Height>,
     ) -> Result<()> {
-        let Progress { lane_height, feed_height, .. } = self.progress;
+        let Progress { lane_height, feed_height, migrated_height, .. } = self.progress;
+        let read_height = feed_height.max(migrated_height);
         // Another command has deleted heights, which this one has not read.
         if lane_height.min(feed_height) < start {
             return Ok(());
         } else if self.index.find_gap()?.is_none() {
-            self.progress.gap_start = lane_height.min(feed_height);
+            self.progress.gap_start = lane_height.min(read_height);
         }
         raise_gap(&mut self.progress.gap, gaps[0], lane_height);
-        gaps.into_iter().for_each(|gap| raise_gap(&mut self.progress.feed_gap, gap, feed_height));
+        gaps.into_iter().for_each(|gap| raise_gap(&mut self.progress.feed_gap, gap, read_height));
         (self.progress.lane_height, self.progress.feed_height) =
             (lane_height.max(end), feed_height.max(end));
         for request in requests {
@@ -218,7 +219,10 @@ impl<'a> Update<'a> {
         request.calls.iter().try_for_each(|(key, call)| self.insert_call(*key, call))?;
         if let Some(id) = run {
             let mut run = self.index.read_run(id)?;
-            if let Some(Header::Opening { name, is_repeat, .. }) = &request.header {
+            if let Some(Header::Opening { name, is_repeat, file_digest, .. }) = &request.header {
+                if run.summary.row_count == 0 {
+                    run.file_digest = *file_digest;
+                }
                 run.summary.name.text = name.text.clone().or(run.summary.name.text);
                 run.summary.is_repeat |= is_repeat;
             }

@@ -1,4 +1,6 @@
-//! A rejected row that is corrected in the whole file is compared with every paid row of its run.
+//! A row that is corrected in the whole file, or added to it, is compared with every paid row of its run.
+
+use std::time::Duration;
 
 use itertools::Itertools;
 
@@ -32,12 +34,37 @@ async fn correction_of_any_fields_is_compared_with_its_run() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn unsent_equal_row_is_paid_if_no_rejected_row_has_changed() {
-    let (host, rows) = (Host::new(), "0,3,5,INV-18\n0,99,7,Fee");
-    for paid_count in [1, 0] {
-        host.expect_rows("a --allow-partial", rows, Ok(paid_count)).await;
+async fn row_that_is_added_to_a_file_is_compared_with_its_run() {
+    for rows in ["0,3,5,INV-18", "0,3,5,INV-18\n0,99,7,Fee"] {
+        let (host, extended) = (Host::new(), format!("{rows}\n0,3,5,INV-18\n0,4,1"));
+        host.expect_rows("a --allow-partial", rows, Ok(1)).await;
+        let host = Host::connect(&host.ledger);
+        host.expect_rows("a --allow-partial", &extended, Err("rows resemble")).await;
+        for paid_count in [1, 0] {
+            host.expect_rows("a --allow-partial --skip-paid", &extended, Ok(paid_count)).await;
+        }
+        host.expect_rows("a --allow-partial --repeat", &extended, Ok(1)).await;
     }
-    host.expect_rows("a --allow-partial", &format!("{rows}\n0,3,5,INV-18"), Ok(1)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn unsent_equal_rows_of_an_unchanged_file_are_paid_without_a_flag() {
+    let (host, rows) = (Host::new(), "0,3,5,INV-18\n".repeat(3000));
+    // The run starts with the first file of which it pays a row.
+    host.expect_rows("a", "0,99,5,INV-18", Ok(0)).await;
+    let text = format_file(&rows);
+    let wait_for_first_request = async {
+        while host.ledger.get_balance(3) == 0 {
+            tokio::time::sleep(Duration::from_millis(1)).await;
+        }
+    };
+    tokio::select! {
+        _ = host.send_file("a", &text) => panic!("the run was not interrupted"),
+        () = wait_for_first_request => host.ledger.drain_mempool().await,
+    }
+    let unpaid_count = 3000 - host.ledger.get_balance(3) as usize / 5;
+    assert!(unpaid_count > 0);
+    Host::connect(&host.ledger).expect_rows("a", &rows, Ok(unpaid_count)).await;
 }
 
 #[tokio::test(start_paused = true)]

@@ -37,7 +37,7 @@ impl Host {
             name: file.select_run(command.split(' ').next().unwrap().parse().ok())?,
             is_repeat: command.contains("--repeat"),
             skips_paid: command.contains("--skip-paid"),
-            earliest_payment_ms: 0,
+            earliest_payment_ms: get_earliest_payment_ms(command),
         };
         let options = RunOptions {
             intent,
@@ -82,11 +82,20 @@ impl Host {
 
     /// `transfer`, with `key` as `--key`. Returns whether it reports `call` as paid.
     pub async fn send_transfer(&self, call: &Call, key: Option<&str>) -> Result<bool, String> {
+        self.send_transfer_with_flags(call, key, "").await
+    }
+
+    pub async fn send_transfer_with_flags(
+        &self,
+        call: &Call,
+        key: Option<&str>,
+        flags: &str,
+    ) -> Result<bool, String> {
         let Self { ledger, index } = self;
         let options = CallOptions {
             key: key.map_or_else(generate_key, |key| key.parse().unwrap()),
-            is_repeat: false,
-            earliest_payment_ms: 0,
+            is_repeat: flags.contains("--repeat"),
+            earliest_payment_ms: get_earliest_payment_ms(flags),
             refuses_once: false,
         };
         let mut checker =
@@ -131,7 +140,7 @@ impl Host {
             loop {
                 let check = check_keyed_file(ledger, index, &file, is_visible, false, turn);
                 let check = check.await.unwrap();
-                if !check.matches.is_empty() {
+                if !check.matches.is_empty() || check.gap.is_some() {
                     return false;
                 } else if ledger.send_guarded_call(key, &call, &check.guard).await.is_some() {
                     return true;
@@ -147,6 +156,10 @@ impl Host {
     pub fn pay_with_key(&self, to: u32, amount: u64, reference: &str) {
         self.ledger.execute_call(create_call(0, to, amount, reference));
     }
+}
+
+fn get_earliest_payment_ms(flags: &str) -> u64 {
+    if flags.contains("--ignore-pruned-keys") { u64::MAX } else { 0 }
 }
 
 /// A row of `rows` may omit its last cells.

@@ -1,10 +1,12 @@
 //! A property test with ground truth. Files, commands and gateways on several hosts race to pay a set of
 //! invoices, and are killed at any time. A file may lose columns, change payers, and have any text in place of
-//! a reference or of an id that is not strict.
+//! a reference or of an id that is not strict. The history is pruned at times, and may start with payments of
+//! release 1.
 //!
 //! - No invoice is paid twice.
 //! - None is reported as paid unless it is.
 //! - `--skip-paid`, and then `--repeat` for the unpaid rows that it holds, pays all the others.
+//! - A clerk who follows the printed advice of each refusal gets a file or a command paid.
 //!
 //! Each invoice has payer accounts of its own. No rule reads the payer, so it shows the truth.
 
@@ -21,15 +23,17 @@ use silverbrook_types::Transfer;
 use tokio::time::{sleep, timeout};
 
 use crate::PlantedBug;
+use crate::advice::Clerk;
 use crate::host::{Host, create_call, format_file};
-use crate::ledger::{MockLedger, PAYEES};
+use crate::ledger::{DAY, MockLedger, PAYEES};
 
 const SEED_COUNT: u64 = 400;
 const ROUND_COUNT: u32 = 6;
 const INVOICES_PER_ROUND: u32 = 4;
+const RELEASE_1_INVOICE_COUNT: u32 = 3;
 const UNKNOWN_ACCOUNT: u32 = 9999;
 
-type Counts = BTreeMap<&'static str, usize>;
+pub type Counts = BTreeMap<&'static str, usize>;
 
 #[derive(Debug)]
 struct Invoice {
@@ -69,6 +73,9 @@ struct Model {
 impl Model {
     async fn run_rounds(&mut self) -> Result<(), String> {
         let mut hosts = [(); 3].map(|()| Host::connect(&self.ledger));
+        if self.rng.random_bool(0.3) {
+            self.pay_with_release_1();
+        }
         for _ in 0..ROUND_COUNT {
             (0..INVOICES_PER_ROUND).for_each(|_| self.add_invoice());
             // A program makes no check, so it pays only an invoice that nobody else knows yet.
@@ -98,10 +105,67 @@ impl Model {
                 self.check_payments(0)
                     .map_err(|error| format!("{error}, by {:#?}", commands.map(|it| it.1)))?;
             }
+            // Otherwise requests stay in flight into the next round.
+            if self.rng.random() {
+                self.ledger.drain_mempool().await;
+                self.change_retention().await;
+                self.follow_advice(&mut hosts[0]).await?;
+            }
         }
         self.ledger.drain_mempool().await;
         self.check_payments(0)?;
+        self.ledger.restore_history();
         self.pay_remainder(&hosts[0]).await
+    }
+
+    /// That release stored a reference as a number, without its leading zeros.
+    fn pay_with_release_1(&mut self) {
+        for number in 0..RELEASE_1_INVOICE_COUNT {
+            self.add_invoice();
+            let (invoice, reference) = (&mut self.invoices[number as usize], 700 + number);
+            (invoice.reference, invoice.identity) = (format!("00{reference}"), Identity::None);
+            let call =
+                create_call(get_payer(number), invoice.to, invoice.amount, &reference.to_string());
+            self.ledger.execute_keyless_call(call);
+        }
+        self.ledger.upgrade_from_release_1();
+        *self.counts.entry("ledger of release 1").or_default() += 1;
+    }
+
+    /// All rounds together take less than the 65 days within which amounts are compared.
+    async fn change_retention(&mut self) {
+        if self.rng.random_bool(0.3) {
+            sleep(2 * DAY).await;
+            self.ledger.prune_history(DAY);
+            *self.counts.entry("pruned").or_default() += 1;
+        } else if self.rng.random() {
+            self.ledger.restore_history();
+        }
+    }
+
+    /// For an undamaged file, under a new or an earlier name, and then for a command.
+    async fn follow_advice(&mut self, host: &mut Host) -> Result<(), String> {
+        if self.rng.random_bool(0.3) {
+            *host = Host::connect(&self.ledger);
+        }
+        let numbers = (0..3).map(|_| self.draw_invoice()).unique().collect_vec();
+        let earlier = self.submits.choose(&mut self.rng).filter(|_| self.rng.random());
+        let name = earlier.map_or("", |it| it.0.split(' ').next().unwrap()).to_owned();
+        let (text, number) = (self.format_rows(&numbers, 0.0), self.draw_invoice());
+        let mut counts = std::mem::take(&mut self.counts);
+        let is_paid = &|payer| self.count_payments(get_number(payer)) > 0;
+        let mut clerk = Clerk { host, is_paid, counts: &mut counts };
+        clerk.pay_file(&name, text).await?;
+        numbers.into_iter().try_for_each(|number| self.check_is_paid(number))?;
+        // The advice for a new payment gives it a key.
+        let Invoice { to, amount, ref reference, identity, .. } = self.invoices[number as usize];
+        if matches!(identity, Identity::None | Identity::Key) {
+            let call = create_call(get_payer(number), to, amount, reference);
+            clerk.pay_call(&call, &format!("key-{number}")).await?;
+            self.check_is_paid(number)?;
+        }
+        self.counts = counts;
+        self.check_payments(0)
     }
 
     /// Few payees, amounts and references, so that different invoices match.
@@ -112,10 +176,10 @@ impl Model {
             number,
             to: rng.random_range(PAYEES),
             amount: rng.random_range(1..8),
-            reference: if rng.random_bool(0.2) {
-                "Rent".to_owned()
-            } else {
-                format!("Zähler {number}")
+            reference: match rng.random_range(0..5) {
+                0 => "Rent".to_owned(),
+                1 => (1000 + number).to_string(),
+                _ => format!("Zähler {number}"),
             },
             identity: *identities.choose(rng).unwrap(),
         });
@@ -305,7 +369,8 @@ fn draw_text(rng: &mut StdRng) -> String {
 
 #[tokio::main(flavor = "current_thread", start_paused = true)]
 async fn run_seed(seed: u64, bug: Option<PlantedBug>) -> Result<Counts, String> {
-    let ledger = MockLedger::with_payers(seed, bug, 2 * ROUND_COUNT * INVOICES_PER_ROUND);
+    let invoice_count = RELEASE_1_INVOICE_COUNT + ROUND_COUNT * INVOICES_PER_ROUND;
+    let ledger = MockLedger::with_payers(seed, bug, 2 * invoice_count);
     let (invoices, submits, counts) = Default::default();
     let mut model =
         Model { rng: StdRng::seed_from_u64(seed), bug, ledger, invoices, submits, counts };
@@ -322,7 +387,7 @@ fn no_invoice_is_paid_twice_or_falsely_reported_as_paid() {
         counts.into_iter().for_each(|(event, count)| *totals.entry(event).or_default() += count);
     }
     println!("{totals:#?}");
-    assert!(totals.len() == 10 && totals.values().all(|&count| count >= 20), "{totals:?}");
+    assert!(totals.len() == 20 && totals.values().all(|&count| count >= 20), "{totals:?}");
 }
 
 #[test]
@@ -333,6 +398,9 @@ fn each_planted_bug_is_caught() {
         (ComparesPayers, "paid twice"),
         (SkipsAnyMatch, "not paid"),
         (IgnoresPrograms, "paid twice"),
+        (IgnoresPruning, "paid twice"),
+        (IgnoresFeedPruning, "paid twice"),
+        (IgnoresRelease1, "paid twice"),
         (IgnoresRowGuards, "paid twice"),
         (OmitsGuardKeys, "paid twice"),
         (OmitsStripes, "paid twice"),

@@ -48,10 +48,11 @@ struct LedgerState {
     keys: Vec<LaneLink<KeyedRequest>>,
     feed: Vec<LaneLink<FeedTransfer>>,
     pruned_height: Height,
+    first_lane_height: Height,
     restart_height: Option<Height>,
     /// With the time of arrival.
     mempool: Vec<(Instant, Request)>,
-    /// It answers searches, also of pruned heights.
+    /// It answers searches, and reports the pruned heights as a gap, like one that was wiped.
     has_own_validator: bool,
     stall_end: Instant,
     next_delay: Option<Duration>,
@@ -82,6 +83,7 @@ impl MockLedger {
             keys: Vec::new(),
             feed: Vec::new(),
             pruned_height: Height(0),
+            first_lane_height: Height(1),
             restart_height: None,
             mempool: Vec::new(),
             has_own_validator: seed.is_multiple_of(2),
@@ -169,6 +171,13 @@ impl MockLedger {
         state.keys.retain(|link| link.height <= height);
         state.feed.retain(|link| link.height <= height);
         (state.window, state.restart_height) = (KeyWindow::default(), Some(height));
+    }
+
+    /// Makes the heights so far those of release 1, which has no lanes.
+    pub fn upgrade_from_release_1(&self) {
+        let mut state = self.state.borrow_mut();
+        state.first_lane_height = state.get_height().next();
+        state.keys.clear();
     }
 
     pub fn remove_bug(&self) {
@@ -274,6 +283,9 @@ impl Ledger for MockLedger {
         if limit.is_none() && state.bug == Some(PlantedBug::IgnoresPrograms) {
             page.links.clear();
         }
+        if state.bug == Some(PlantedBug::IgnoresRelease1) {
+            page.links.retain(|link| link.height >= state.first_lane_height);
+        }
         page.gap.take_if(|_| state.bug == Some(PlantedBug::IgnoresFeedPruning));
         Ok(page)
     }
@@ -288,7 +300,8 @@ impl Ledger for MockLedger {
             lane.iter().flat_map(|link| &link.entries).map(|request| request.id).counts()
         });
         let mut payments = Vec::new();
-        for link in state.feed.iter().filter(|link| link.height > search.after) {
+        let pruned = state.pruned_height;
+        for link in state.feed.iter().filter(|link| link.height > search.after.max(pruned)) {
             let entries = link
                 .entries
                 .iter()
@@ -309,7 +322,6 @@ impl Ledger for MockLedger {
                 }
                 PaymentQuery::Amount { to, amount, .. } => {
                     (entry.transfer.to, entry.transfer.amount) == (*to, *amount)
-                        && (!has_key || entry.text_reference.is_some())
                 }
             };
             let matches = payments.iter().rev().filter(|it| it.has_key == has_key).filter(is_match);
@@ -317,7 +329,8 @@ impl Ledger for MockLedger {
         };
         let matches = search.queries.iter().cartesian_product([false, true]).flat_map(list_newest);
         let matches = matches.sorted_by_key(|it| (it.height, it.transfer.index)).dedup().collect();
-        Ok(PaymentMatches { height: state.get_height(), gap: None, matches })
+        let gap = (pruned > search.after).then(|| (pruned, state.timestamps_ms[pruned.0 as usize]));
+        Ok(PaymentMatches { height: state.get_height(), gap, matches })
     }
 
     async fn read_accounts(&self, ids: &[AccountId]) -> Result<Vec<Option<Account>>, ClientError> {
@@ -466,9 +479,10 @@ impl LedgerState {
             end: get_time(
                 kept.get(link_count).map_or(self.get_height(), |next| next.height.previous()),
             ),
-            gap: pruned.last().map(|link| get_time(link.height)),
+            gap: (pruned.last().map(|link| get_time(link.height)))
+                .filter(|_| self.bug != Some(PlantedBug::IgnoresPruning)),
             is_caught_up: kept.len() <= link_count,
-            first_lane_height: Height(1),
+            first_lane_height: self.first_lane_height,
         }
     }
 }

@@ -1,11 +1,13 @@
 //! Drives the production logic of payments against a mock ledger.
 
+mod advice;
 mod corrections;
 mod generated_keys;
 mod host;
 mod invoices;
 mod ledger;
 mod matching;
+mod migration;
 mod races;
 mod retries;
 mod scenarios;
@@ -19,7 +21,11 @@ enum PlantedBug {
     /// `--skip-paid` counts every row that has a match as paid.
     SkipsAnyMatch,
     IgnoresPrograms,
+    /// No page reports a gap.
+    IgnoresPruning,
     IgnoresFeedPruning,
+    /// The heights of release 1 count as having no payments.
+    IgnoresRelease1,
     IgnoresRowGuards,
     OmitsGuardKeys,
     OmitsStripes,

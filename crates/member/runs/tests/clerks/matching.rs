@@ -4,7 +4,7 @@ use itertools::Itertools;
 use silverbrook_runs::{Payer, RowState};
 
 use crate::host::{Host, create_call, format_file};
-use crate::ledger::DAY;
+use crate::ledger::{DAY, MockLedger};
 
 const MATCH: Result<usize, &str> = Err("resemble earlier payments");
 
@@ -91,15 +91,47 @@ async fn keyless_command_is_refused_with_the_key_of_an_equal_one_that_its_host_h
 }
 
 #[tokio::test(start_paused = true)]
-async fn skip_paid_counts_only_a_strict_id_with_its_payee_and_amount() {
+async fn skip_paid_counts_only_an_identical_row_with_a_strict_id() {
     let host = Host::new();
     let paid = "0,3,1,,a_1\n0,3,2,,a_2\n0,3,3,,a-3\n0,3,4,Band 1.5 MW\n0,3,5,,a_5\n0,3,6,,a_6";
     host.expect_rows("a", paid, Ok(6)).await;
-    let rows = "1,3,1,X,A_1\n0,3,9,,a_2\n0,3,3,,a-3\n0,3,4,Band 1.5 MW\n0,3,5,,a_5,true\n0,4,1,,a_7\n0,5,1";
+    let rows = "0,3,1,,A_1\n0,3,9,,a_2\n0,3,3,,a-3\n0,3,4,Band 1.5 MW\n0,3,5,,a_5,true\n0,4,1,,a_7\n0,5,1";
     let (_, result) = host.send_file("b --skip-paid", &format_file(rows)).await.unwrap();
     assert_eq!(result.rows[0].get_payer(), Some(Payer::Other));
     assert_eq!(result.rows[1..6], [RowState::Held; 5]);
     assert_eq!([3, 4, 5].map(|account| host.ledger.get_balance(account)), [21, 0, 1]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn skip_paid_holds_a_row_whose_id_only_numbers_the_rows_of_its_file() {
+    for (rows, is_paid) in [
+        ("0,3,5,Rent January,1", true),
+        ("0,3,5,Rent February,1", false),
+        ("0,3,5,,1", false),
+        ("1,3,5,Rent January,1", false),
+        ("0,3,5,Rent January,1,true\n0,4,6,Fee,2", false),
+    ] {
+        let host = Host::new();
+        host.expect_rows("january", "0,3,5,Rent January,1\n0,4,6,Fee,2", Ok(2)).await;
+        for command in ["february --skip-paid", "february --skip-paid --repeat"] {
+            let state = host.send_file(command, &format_file(rows)).await.unwrap().1.rows[0];
+            let expected = (is_paid.then_some(Payer::Other), !is_paid);
+            assert_eq!((state.get_payer(), state == RowState::Held), expected, "{rows}");
+        }
+        assert_eq!(host.ledger.get_balance(3), 5);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn keyed_payment_matches_a_row_by_its_amount_whatever_its_reference() {
+    for (seed, reference) in [0, 1].into_iter().cartesian_product(["", "4711", "INV-4711"]) {
+        let host = Host::connect(&MockLedger::new(seed, None));
+        host.pay_with_key(3, 5, reference);
+        for row in ["0,3,5", "0,3,5,17", "1,3,5,Invoice 4711"] {
+            host.expect_rows("a", row, Err("has the payee and amount of")).await;
+        }
+        host.expect_rows("a", "0,3,5,17,invoice_17\n0,3,6", Ok(2)).await;
+    }
 }
 
 #[tokio::test(start_paused = true)]

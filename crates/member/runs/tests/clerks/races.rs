@@ -74,7 +74,7 @@ async fn request_that_is_saved_during_a_retry_causes_no_rejection() {
         tokio::time::timeout(Duration::from_millis(1900), killed).await.unwrap_err();
         let retry = async {
             tokio::time::sleep(Duration::from_millis(delay_ms)).await;
-            host.expect_rows("a", "2,3,5,INV-1\n2,3,5,INV-2", Ok(1)).await;
+            host.expect_rows("a", "2,3,5,INV-1\n2,4,5,INV-2", Ok(1)).await;
         };
         tokio::select! {
             () = retry => {}

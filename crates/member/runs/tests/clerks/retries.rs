@@ -34,10 +34,10 @@ async fn payment_in_no_lane_is_not_taken_for_one_with_another_key() {
     let calls = [(3, "INV-17"), (4, "")].map(|(to, reference)| create_call(0, to, 5, reference));
     calls.iter().for_each(|call| host.ledger.execute_call(call.clone()));
     assert_eq!(host.send_transfer(&calls[0], Some("a")).await, Ok(true));
-    host.expect_rows("a --dry-run", "0,4,5", Ok(0)).await;
+    host.expect_rows("a --dry-run", "0,4,5,,a_1", Ok(0)).await;
     calls.iter().for_each(|call| host.ledger.execute_keyless_call(call.clone()));
     assert!(host.send_transfer(&calls[0], Some("b")).await.unwrap_err().contains("resembles"));
-    host.expect_rows("a", "0,4,5", Err("without a key")).await;
+    host.expect_rows("a", "0,4,5,,a_1", Err("without a key")).await;
 }
 
 #[tokio::test(start_paused = true)]

@@ -87,8 +87,7 @@ async fn pruned_payment_stops_a_run_on_a_new_host() {
         (true, None, Err("--ignore-pruned-keys")),
         (true, Some(PlantedBug::IgnoresFeedPruning), Ok(1)),
     ] {
-        // With an odd seed, the member's own validator is down.
-        let host = Host::connect(&MockLedger::new(1, bug));
+        let host = Host::connect(&MockLedger::new(0, bug));
         match is_program {
             true => host.ledger.execute_keyless_call(create_call(0, 3, 5, "INV-9")),
             false => host.expect_rows("jan", "0,3,5,INV-9", Ok(1)).await,

@@ -153,7 +153,7 @@ impl KeylessIndexer {
     /// Starts the index anew unless it was built beside the present database, and goes back to the
     /// start of its gap if the validators now have that history.
     pub async fn prepare_index(&self, cursor: &mut LaneCursor) -> Result<()> {
-        let (state, database) = (&self.state, self.state.hooks.release1_database.as_deref());
+        let (state, database) = (&self.state, self.state.config.release1_database.as_deref());
         if find_genesis_key(state).is_none() {
             return Ok(());
         }
@@ -263,7 +263,7 @@ impl KeylessIndexer {
         let own = opened.filter(|(_, account)| account.owner == member);
         let mut unexplained: HashSet<_> = own.map(|(id, _)| AccountId(id)).collect();
         for account in
-            self.state.hooks.release1_database.iter().flat_map(|it| it.get_opened_accounts())
+            self.state.config.release1_database.iter().flat_map(|it| it.get_opened_accounts())
         {
             unexplained.remove(account);
         }
@@ -296,7 +296,7 @@ impl KeylessIndexer {
                 return Ok(None);
             }
         }
-        let database = self.state.hooks.release1_database.as_deref();
+        let database = self.state.config.release1_database.as_deref();
         let is_recorded = database.is_some_and(|database| database.has_request(record.request_id));
         let transfer = Transfer { from, to, amount, reference, linked };
         Ok((!is_recorded).then_some(Operation::Transfer(transfer)))

@@ -343,9 +343,9 @@ async fn signed_call_that_loses_its_permission_is_abandoned_with_an_unknown_resu
     let ((ledger, client, signer), directory) =
         (start_ledger([Halted; 4]).await, tempdir().unwrap());
     let policy = Arc::new(SwitchablePolicy(true.into()));
-    let hooks = SubmitterHooks { policy: Some(policy.clone()), ..SubmitterHooks::default() };
-    let (cache, config) = (KeyCache::open(directory.path()).unwrap(), SubmitterConfig::default());
-    let submitter = Submitter::start_with_hooks(client, signer, cache, config, hooks).unwrap();
+    let config = SubmitterConfig { policy: Some(policy.clone()), ..SubmitterConfig::default() };
+    let cache = KeyCache::open(directory.path()).unwrap();
+    let submitter = Submitter::start(client, signer, cache, config).unwrap();
     let handle = queue_key(&submitter, "key");
     while ledger.records.lock().submissions.is_empty() {
         tokio::time::sleep(Duration::from_millis(1)).await;

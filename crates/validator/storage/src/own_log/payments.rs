@@ -237,9 +237,7 @@ fn visit_payments(
             if reference != Reference::Number(0) {
                 visit(Term::Reference(to, reference.to_string(), has_key), &payment);
             }
-            if !has_key || matches!(reference, Reference::Text(_)) {
-                visit(Term::Amount(to, amount, has_key), &payment);
-            }
+            visit(Term::Amount(to, amount, has_key), &payment);
         }
     }
 }

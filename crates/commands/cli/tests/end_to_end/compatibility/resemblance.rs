@@ -48,3 +48,16 @@ fn row_of_a_release_1_journal_refuses_its_reference_with_leading_zeros() {
     workspace.write_file("rows.csv", format!("{HEADER}0,2,999,0001\n"));
     workspace.expect_error(2, SUBMIT, "payee and reference of a payment of 10 from");
 }
+
+#[test]
+fn index_of_version_4_learns_which_keyed_payments_were_rows_of_a_gateway() {
+    let (_machine, fixtures) = (lock_machine(), Fixtures::copy_version(4));
+    let (_devnet, workspace) = (fixtures.resume_ledger(), &fixtures.workspace);
+    let (_gateway, caller) = start_gateway(workspace, &format!("{RESTART} --tokens tokens.toml"));
+    caller.wait_until_ready();
+    // A strict id exempts a row from the amounts of keyed calls, but not from those of other rows.
+    let file = "from,to,amount,reference,id\n0,3,55,Other,out_1\n";
+    expect_refusal(&caller, "new", "", file, ["invalid_request", "line 2: paid at height"]);
+    workspace.write_file("rows.csv", file);
+    workspace.expect_error(2, SUBMIT, "by a gateway's file");
+}

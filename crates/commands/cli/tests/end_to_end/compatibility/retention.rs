@@ -214,8 +214,7 @@ fn file_of_a_pruned_run_is_finished_by_a_new_host_and_refused_while_its_validato
         output.stderr.contains("pruned")
     });
     let transfer = "transfer --cluster net --from 0 --to 1 --amount 6 --reference UNCHECKED";
-    let output = workspace.run_command(transfer);
-    assert!(output.code != 0 && output.stderr.contains("pruned"), "{}", output.stderr);
+    workspace.expect_error(2, transfer, "pruned");
     _ = fs::remove_dir_all(workspace.get_path("net/payment-index"));
     devnet.restart_validator(&workspace, 0);
     workspace.expect_json(0, "balance --cluster net --validator 0 --account 0 --timeout 300");

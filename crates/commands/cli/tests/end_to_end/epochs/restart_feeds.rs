@@ -2,12 +2,18 @@
 
 use std::io::{PipeReader, Read};
 
+use axum::body::to_bytes;
+use axum::http::Version;
+use silverbrook_api::server::respond_with_statement;
+use silverbrook_api::{StatementFormat, StatementPage, StatementQuery};
+use silverbrook_types::{EpochHistory, GenesisDescriptor, Height};
+
 use super::restart::{propose_restart, wait_for_height};
 use super::restart_evidence::{
     complete_restart, halt_ledger, restart_without_seals, start_with_backup,
 };
 use super::{rotate_key, submit_transfer};
-use crate::gateway::{CREATE, start_gateway};
+use crate::gateway::{CREATE, Caller, start_gateway, start_gateway_in};
 use crate::harness::{Devnet, Process, Workspace, lock_machine, wait_until};
 
 const FEED: &str = "feed --cluster net --member 0 --timeout 300";
@@ -154,4 +160,61 @@ fn blocked_statement_completes_after_a_restart_that_keeps_its_heights() {
     submit_transfers_past(&workspace, height);
     let output = std::io::read_to_string(reader).unwrap();
     assert_eq!(process.wait_for_exit(), Some(0), "{}", output.lines().last().unwrap());
+}
+
+/// Whether a CSV download completes whose first page is `first_page`, and whose later ones are read now.
+#[tokio::main]
+async fn is_download_complete(
+    workspace: &Workspace,
+    caller: &Caller,
+    first_page: &StatementPage,
+    limit: Option<usize>,
+) -> bool {
+    let (caller, first_page) = (caller.clone(), first_page.clone());
+    let read_page = move |query: StatementQuery| {
+        let (caller, first_page) = (caller.clone(), first_page.clone());
+        async move {
+            let Some((cursor, to_height)) = query.cursor.zip(query.to_height) else {
+                return Ok(first_page);
+            };
+            let path = format!("/v1/accounts/0/statement?cursor={cursor}&to_height={to_height}");
+            let body = tokio::task::spawn_blocking(move || caller.get_json(&path)).await.unwrap();
+            let problem = serde_json::from_value(body.clone());
+            serde_json::from_value(body).map_err(|_| problem.unwrap())
+        }
+    };
+    let genesis: GenesisDescriptor =
+        serde_json::from_str(&workspace.read_file("net/genesis.json")).unwrap();
+    let query = StatementQuery { format: StatementFormat::Csv, limit, ..StatementQuery::default() };
+    let epochs = EpochHistory::new(genesis).unwrap();
+    match respond_with_statement(Version::HTTP_11, query, None, epochs, read_page).await {
+        Ok(response) => to_bytes(response.into_body(), usize::MAX).await.is_ok(),
+        Err(_) => false,
+    }
+}
+
+#[test]
+fn csv_statement_fails_if_a_later_page_is_of_another_timeline() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let (mut devnet, _) = start_with_backup(&workspace);
+    let kept_height = [(); 2].map(|()| submit_transfer(&workspace, 0, ""))[1];
+    wait_for_height(&workspace, 0, kept_height);
+    workspace
+        .expect_json(0, "backup create --config net/validator-0/node.toml --output old-backup");
+    let height = submit_transfers_past(&workspace, kept_height + 3);
+    let (gateway, caller) = start_gateway(&workspace, CREATE);
+    let first_pages = [kept_height, height].map(|to_height| {
+        let path = format!("/v1/accounts/0/statement?limit=1&to_height={to_height}");
+        serde_json::from_value::<StatementPage>(caller.get_json(&path)).unwrap()
+    });
+    drop(gateway);
+    let restart_height = Height(restart_ledger(&workspace, &mut devnet, height, &[0, 1, 2, 3]));
+    submit_transfers_past(&workspace, height);
+    let (_gateway, caller) = start_gateway_in(&workspace, "new-data", CREATE);
+    for (page, limit) in itertools::iproduct!(&first_pages, [None, Some(10)]) {
+        assert!(page.next_cursor.is_some());
+        let is_complete = is_download_complete(&workspace, &caller, page, limit);
+        assert_eq!(is_complete, page.to_height <= restart_height, "{}", page.to_height);
+    }
+    assert!((Height(kept_height)..Height(height)).contains(&restart_height));
 }
