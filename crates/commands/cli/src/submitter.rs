@@ -57,8 +57,10 @@ impl CommandSubmitter {
         config: SubmitterConfig,
         timeout: Duration,
     ) -> anyhow::Result<Result<Self, SubmitterError>> {
-        let (mut started, deadline) =
-            (Self::start(session, signer, &config, Instant::now()).await?, Instant::now() + timeout);
+        let (mut started, deadline) = (
+            Self::start(session, signer, &config, Instant::now()).await?,
+            Instant::now() + timeout,
+        );
         loop {
             if let Err(error) = started.submitter.synchronize_cache(timeout).await {
                 return Ok(Err(error));

@@ -33,7 +33,7 @@ pub struct TransferFields {
     pub to: AccountId,
     #[schema(value_type = String)]
     pub amount: Amount,
-    /// The caller's identifier: a 64-bit number in decimal, or a text of up to 35 characters. Null
+    /// The caller's identifier: a 64-bit number in decimal, or a text of up to 140 bytes. Null
     /// if there is none, which the ledger stores as the number 0.
     #[serde(serialize_with = "serialize_reference", deserialize_with = "deserialize_reference")]
     #[schema(value_type = Option<String>, required = true)]

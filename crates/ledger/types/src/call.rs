@@ -184,6 +184,12 @@ impl Call {
         Some(Reference::new(number, self.references.get(&(index as u16))))
     }
 
+    /// The first rules version that accepts the call.
+    pub fn get_rules_version(&self) -> u16 {
+        let references = self.references.values().map(TextReference::get_rules_version);
+        self.operations.iter().map(Operation::get_rules_version).chain(references).fold(1, u16::max)
+    }
+
     pub fn compute_content_digest(&self) -> ContentDigest {
         let content = (&self.operations, &self.references);
         ContentDigest(Digest::compute(CONTENT_DOMAIN, &content).truncate())

@@ -60,8 +60,10 @@ pub const MAX_PROOF_BYTES: usize = 1 << 20;
 pub const MAX_REQUEST_BYTES: usize = 228 << 10;
 /// Bound on the encodings of a batch's request extensions, so that it fits in a peer message.
 pub const MAX_BATCH_EXTENSION_BYTES: usize = 768 << 10;
-/// As for `Max35Text` in ISO 20022.
-pub const MAX_REFERENCE_CHARACTERS: usize = 35;
+/// Bound on the UTF-8 encoding of a text reference.
+pub const MAX_REFERENCE_BYTES: usize = 140;
+/// The further bound of rules version 1.
+pub const RULES_1_REFERENCE_CHARACTERS: usize = 35;
 /// Voters hold the idempotency keys of the batches that are at most this much older than the last.
 pub const KEY_WINDOW_MS: u64 = 10_000;
 /// Bound on one peer message. The largest holds a batch of one-transfer requests and its proof.

@@ -7,9 +7,9 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::limits::MAX_REFERENCE_CHARACTERS;
+use crate::limits::{MAX_REFERENCE_BYTES, RULES_1_REFERENCE_CHARACTERS};
 
-/// 1 to 35 characters, none of which is a control character. The ledger keeps it exactly.
+/// 1 to 140 bytes, without a control character. The ledger keeps it exactly.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, derive_more::Display)]
 pub struct TextReference(Arc<str>);
 
@@ -23,7 +23,7 @@ pub enum Reference {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum ReferenceError {
-    #[error("the reference has {0} characters, expected 1 to {MAX_REFERENCE_CHARACTERS}")]
+    #[error("the reference has {0} bytes in UTF-8, expected 1 to {MAX_REFERENCE_BYTES}")]
     Length(usize),
     #[error("the reference contains the control character {0:?}")]
     ControlCharacter(char),
@@ -34,6 +34,11 @@ pub enum ReferenceError {
 impl TextReference {
     pub fn as_str(&self) -> &str {
         &self.0
+    }
+
+    /// The first rules version that accepts the reference.
+    pub fn get_rules_version(&self) -> u16 {
+        if self.0.chars().count() > RULES_1_REFERENCE_CHARACTERS { 2 } else { 1 }
     }
 
     /// The further rule for a new reference. The ledger may hold one that breaks it.
@@ -47,9 +52,8 @@ impl FromStr for TextReference {
     type Err = ReferenceError;
 
     fn from_str(text: &str) -> Result<Self, ReferenceError> {
-        let character_count = text.chars().count();
-        if !(1..=MAX_REFERENCE_CHARACTERS).contains(&character_count) {
-            Err(ReferenceError::Length(character_count))
+        if !(1..=MAX_REFERENCE_BYTES).contains(&text.len()) {
+            Err(ReferenceError::Length(text.len()))
         } else if let Some(character) = text.chars().find(|character| character.is_control()) {
             Err(ReferenceError::ControlCharacter(character))
         } else {

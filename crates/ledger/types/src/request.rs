@@ -187,7 +187,9 @@ impl Request {
     /// Checks the rules version, the size, the member, the links and the extension.
     pub fn check_form(&self, members: &MemberRegistry) -> Result<(), RequestError> {
         let rules = members.get_rules()?;
-        let versions = self.operations.iter().map(Operation::get_rules_version);
+        let references = self.extension.iter().flat_map(|extension| &extension.references);
+        let versions = (self.operations.iter().map(Operation::get_rules_version))
+            .chain(references.map(|(_, text)| text.get_rules_version()));
         rules.check_active(versions.fold(self.fields.get_rules_version(), u16::max))?;
         if !(1..=rules.max_request_operations).contains(&self.operations.len()) {
             return Err(RequestError::OperationCount(self.operations.len()));

@@ -5,8 +5,8 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use silverbrook_types::limits::{MAX_CLOCK_DRIFT_MS, MAX_EXPIRY_MS};
 use silverbrook_types::{
-    Call, FinalityHeader, Height, Lane, MemberIndex, Operation, Request, RequestId, RequestKey,
-    Salt, SignedRequest, TransferKey,
+    Call, FinalityHeader, Height, Lane, MemberIndex, Operation, Request, RequestError, RequestId,
+    RequestKey, Salt, SignedRequest, TransferKey,
 };
 
 use crate::{Client, ClientError, KeySource};
@@ -122,6 +122,12 @@ impl RequestSigner {
         }
         Ok(request
             .sign(self.client.epochs().genesis_root(), &self.client.get_signing_key(self.member)))
+    }
+
+    /// Checks that the ledger's rules accept `call`, as far as this client knows them.
+    pub fn check_rules(&self, call: &Call) -> Result<(), RequestError> {
+        let latest = self.client.epochs().get_latest();
+        Ok(latest.members.get_rules()?.check_active(call.get_rules_version())?)
     }
 
     /// Checks that `operations` can form a request, and so can be concatenated with others that can.

@@ -27,10 +27,10 @@ pub struct TransferBody {
     /// Below 2^64.
     #[schema(value_type = String, pattern = "^[0-9]+$", example = "250")]
     pub amount: Amount,
-    /// The caller's own identifier of up to 35 characters, which statements and feeds repeat
-    /// exactly. An empty one is the same as none.
+    /// The caller's own identifier of up to 140 bytes in UTF-8, which statements and feeds repeat
+    /// exactly. An empty one is the same as none. Over 35 characters need rules version 2.
     #[serde(default, deserialize_with = "deserialize_reference")]
-    #[schema(value_type = Option<String>, max_length = 35, nullable = false)]
+    #[schema(value_type = Option<String>, max_length = 140, nullable = false)]
     pub reference: Option<Reference>,
     /// This transfer and the next apply together or not at all.
     #[serde(default)]

@@ -15,7 +15,7 @@ use silverbrook_api::{
 };
 use silverbrook_client::{ClientError, Day, LedgerPoint, Period, Rfc3339Time, Zone};
 use silverbrook_types::limits::MAX_PAGE_ENTRIES;
-use silverbrook_types::{AccountId, Height};
+use silverbrook_types::{AccountId, Height, RequestError, RulesError};
 use tokio::sync::Mutex;
 use utoipa::{IntoParams, ToSchema};
 
@@ -259,6 +259,9 @@ pub fn describe_client_error(error: ClientError) -> Problem {
         ClientError::Pruned(ref problem) => {
             let first_height = problem.first_height;
             return Problem { first_height, ..Problem::new(ErrorCode::HistoryPruned, error) };
+        }
+        ClientError::Request(RequestError::Rules(RulesError::NotActive { .. })) => {
+            ErrorCode::RulesNotActive
         }
         ClientError::Request(_) => ErrorCode::InvalidRequest,
         _ => ErrorCode::NotReady,

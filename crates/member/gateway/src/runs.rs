@@ -30,7 +30,6 @@ use tokio::task::block_in_place;
 use tokio::time::{sleep, timeout};
 use utoipa::{IntoParams, ToSchema};
 
-use crate::RETRY_AFTER_MS;
 use crate::bodies::{SavedSubmission, TransferList};
 use crate::call_log::CallEvent;
 use crate::keys::{KeyAccess, KeyStatus};
@@ -39,6 +38,7 @@ use crate::open_runs::RunRegistration;
 use crate::reads::{READ_TIMEOUT, TABLE_TIMEOUT, describe_client_error};
 use crate::state::Gateway;
 use crate::writes::{BinaryFile, Caller, KeyHeader, convert_status};
+use crate::{GatewayError, RETRY_AFTER_MS};
 
 /// After a transient failure of a run for which no caller waits.
 const RETRY_DELAY: Duration = Duration::from_secs(1);
@@ -256,6 +256,7 @@ impl Run {
         guard: &mut CallGuard,
     ) -> Result<Option<Vec<Outcome>>> {
         let Self { query, file, .. } = self;
+        self.gateway.submitter.check_rules(&self.call).map_err(GatewayError::from)?;
         (file.check_row_count(query.expect_rows, "expect_rows"))
             .and_then(|()| file.check_total(query.get_totals().amount, "expect_total"))
             .map_err(|cause| refuse_run(&cause))?;

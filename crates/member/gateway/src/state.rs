@@ -77,8 +77,7 @@ impl GatewayState {
             ..config.submitter
         };
         let paid_rows = PaidRowFinder::new(config, &client, signer.clone());
-        let mut submitter =
-            Submitter::start(client.clone(), signer, cache, submitter_config)?;
+        let mut submitter = Submitter::start(client.clone(), signer, cache, submitter_config)?;
         let resumed_origins = submitter.take_resumed_origins();
         let gateway = Arc::new(Self {
             call_log,

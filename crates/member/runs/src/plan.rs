@@ -227,10 +227,7 @@ fn find_identical_payment(
         [(id.recorded.fingerprint, Class::StrictRow), (compute_key_fingerprint(id.key), Class::Row)]
     {
         index.visit_transfers(fingerprint, class, |saved| {
-            if found.is_none()
-                && saved.is_identical(row)
-                && counted.insert(saved.get_position())
-            {
+            if found.is_none() && saved.is_identical(row) && counted.insert(saved.get_position()) {
                 found = Some(saved);
             }
             if found.is_some() { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }

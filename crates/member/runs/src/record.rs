@@ -121,7 +121,12 @@ impl Header {
         let run: Version2Annotation = borsh::from_slice(&request.calls.first()?.annotation).ok()?;
         let name = run.scope.unwrap_or_else(|| RunId::compute("version 2 run", &run)).into();
         let is_repeat = run.repeat_height.is_some();
-        Some(Self::Opening { name, is_repeat, checkpoint: Checkpoint::default(), file_digest: None })
+        Some(Self::Opening {
+            name,
+            is_repeat,
+            checkpoint: Checkpoint::default(),
+            file_digest: None,
+        })
     }
 
     /// Calls without operations, among whose keys are all of `guard_keys`, which is not empty.

@@ -4,7 +4,7 @@ use std::collections::hash_map::Entry;
 use std::sync::Arc;
 use std::time::Duration;
 
-use silverbrook_client::get_unix_time_ms;
+use silverbrook_client::{ClientError, get_unix_time_ms};
 use silverbrook_types::limits::MAX_EXPIRY_MS;
 use silverbrook_types::{Amount, KeyDigest};
 
@@ -43,6 +43,7 @@ impl State {
         if let Some(record) = self.find_record(submission.iterate_keys())? {
             return Ok(CallHandle::new(record.into(), Some(&submission)));
         }
+        self.signer.check_rules(&submission.call).map_err(ClientError::from)?;
         self.quorum.check_clock(self.config.expiry)?;
         if submission.limit.is_some_and(|(budget, _)| self.is_budget_pruned(budget)) {
             return Err(SubmitterError::PrunedBudget);

@@ -375,6 +375,11 @@ impl Submitter {
         }
     }
 
+    /// Fails if `call` needs a later rules version than the ledger has.
+    pub fn check_rules(&self, call: &Call) -> Result<()> {
+        Ok(self.state.signer.check_rules(call).map_err(ClientError::from)?)
+    }
+
     /// Fails with the reason why a new call would not be saved now.
     pub fn check_readiness(&self) -> Result<()> {
         let (state, view) = (&self.state, *self.state.view.borrow());

@@ -228,9 +228,11 @@ async fn select_calls(
         let call_keys =
             submission.iterate_keys().chain(guard_calls.iter().filter_map(|call| call.key));
         if matches!(resolution, None | Some(Resolution::LimitExceeded { .. }))
-            && !state.is_permitted(submission)
+            && !(state.is_permitted(submission)
+                && state.signer.check_rules(&submission.call).is_ok())
         {
-            // An earlier request may still execute it. A retry is admitted under the new permissions.
+            // An earlier request may still execute it. A retry is admitted under the new permissions, or
+            // under the rules to which a restart has returned.
             resolutions.push((call, None));
         } else if resolution.is_some() {
             resolutions.push((call, resolution));

@@ -106,12 +106,12 @@ fn create_request(member: u16, calls: impl IntoIterator<Item = Call>) -> Request
 
 #[test]
 fn reference_is_kept_exactly() {
-    for text in ["0", "4711", "0004711", "+1", "18446744073709551616", " RE-1", &"ü".repeat(35)] {
+    for text in ["0", "4711", "0004711", "+1", "18446744073709551616", " RE-1", &"ü".repeat(70)] {
         let reference: Reference = text.parse().unwrap();
         assert_eq!(reference.to_string(), text);
         assert_eq!(matches!(reference, Reference::Number(_)), ["0", "4711"].contains(&text));
     }
-    for text in ["", "a\nb", &"x".repeat(36)] {
+    for text in ["", "a\nb", &"x".repeat(141), &"ü".repeat(71)] {
         assert!(text.parse::<Reference>().is_err());
         assert!(borsh::from_slice::<TextReference>(&encode(&text)).is_err());
     }

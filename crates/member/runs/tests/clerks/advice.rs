@@ -25,11 +25,14 @@ impl Clerk<'_> {
             if text.lines().count() == 1 {
                 return Ok(());
             }
-            let (result, unpaid) = (self.host.submit_file(&command, &text).await, self.delete_paid_rows(&text));
+            let (result, unpaid) =
+                (self.host.submit_file(&command, &text).await, self.delete_paid_rows(&text));
             log.push(format!("{command}\n{text}{result:?}"));
             match result {
                 Ok((_, held)) if held.contains(POSSIBLE_DUPLICATE) => {
-                    assert!(held.contains("delete it if it is paid, or else submit it with --repeat"));
+                    assert!(
+                        held.contains("delete it if it is paid, or else submit it with --repeat")
+                    );
                     *self.counts.entry("advice for held rows").or_default() += 1;
                     (command, text) = (" --repeat".to_owned(), self.delete_paid_rows(&held));
                 }
@@ -48,7 +51,8 @@ impl Clerk<'_> {
                     let (meaning, flags) = self.select_advice(&refusal, true_meanings)?;
                     let new_name = u64::from_le_bytes(self.host.ledger.draw_bytes()).to_string();
                     let flags = flags.replace(NEW_NAME, &new_name);
-                    command = flags.strip_prefix("--key=").map_or(format!(" {flags}"), String::from);
+                    command =
+                        flags.strip_prefix("--key=").map_or(format!(" {flags}"), String::from);
                     if meaning == Meaning::PrunedRemainder {
                         text = unpaid;
                     }

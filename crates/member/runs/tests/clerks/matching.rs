@@ -95,7 +95,8 @@ async fn skip_paid_counts_only_an_identical_row_with_a_strict_id() {
     let host = Host::new();
     let paid = "0,3,1,,a_1\n0,3,2,,a_2\n0,3,3,,a-3\n0,3,4,Band 1.5 MW\n0,3,5,,a_5\n0,3,6,,a_6";
     host.expect_rows("a", paid, Ok(6)).await;
-    let rows = "0,3,1,,A_1\n0,3,9,,a_2\n0,3,3,,a-3\n0,3,4,Band 1.5 MW\n0,3,5,,a_5,true\n0,4,1,,a_7\n0,5,1";
+    let rows =
+        "0,3,1,,A_1\n0,3,9,,a_2\n0,3,3,,a-3\n0,3,4,Band 1.5 MW\n0,3,5,,a_5,true\n0,4,1,,a_7\n0,5,1";
     let (_, result) = host.send_file("b --skip-paid", &format_file(rows)).await.unwrap();
     assert_eq!(result.rows[0].get_payer(), Some(Payer::Other));
     assert_eq!(result.rows[1..6], [RowState::Held; 5]);

@@ -7,12 +7,13 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::ensure;
-use silverbrook_client::get_unix_time_ms;
+use silverbrook_client::{RequestSigner, get_unix_time_ms};
 use silverbrook_runs::{
     ConcurrentPayments, ControlTotals, Intent, PaymentFile, RowState, RunEnd, RunName, RunOptions,
     RunResult, finish_run, format_flags, pay_run,
 };
-use silverbrook_types::MemberIndex;
+use silverbrook_table::LineErrors;
+use silverbrook_types::{Call, MemberIndex};
 
 use self::release1::JournalReader;
 use self::report::{OutputArguments, Report};
@@ -86,6 +87,7 @@ impl Arguments {
         let options = self.create_options(&mut file)?;
         let first_account = file.rows()[0].transfer.from;
         let signer = session.load_debit_signer(self.member, first_account, self.timeout).await?;
+        check_rules(&signer, &file).with_input_context(self.transfers.display())?;
         let context = PaymentContext::open(&session, &signer, self.timeout)?;
         self.import_journals(&session, &context, &file).await?;
 
@@ -203,4 +205,17 @@ impl Arguments {
         };
         format!("{failure}; to continue the run, repeat this command with {flags}. Cause: {cause}")
     }
+}
+
+/// Names the lines that the ledger's rules do not accept yet, so that no part of their file is paid.
+fn check_rules(signer: &RequestSigner, file: &PaymentFile) -> Result<(), String> {
+    let mut errors = LineErrors::default();
+    for row in file.rows() {
+        let mut call = Call::default();
+        call.push_transfer(row.transfer, row.reference.clone());
+        if let Err(error) = signer.check_rules(&call) {
+            errors.push(row.line_number, format_args!("`reference` is too long: {error}"));
+        }
+    }
+    errors.into_result().map_err(|errors| errors.to_string())
 }

@@ -48,7 +48,7 @@ pub struct Arguments {
     /// Whole credits
     #[arg(long, value_name = "N")]
     amount: Amount,
-    /// Your own identifier of up to 35 characters, which statements show
+    /// Your own identifier of up to 140 bytes, which statements show. Rules version 1 allows 35 characters
     #[arg(long, value_name = "TEXT", default_value = "0")]
     reference: Reference,
     /// A further transfer that applies together with the others or not at all. May be repeated
@@ -122,6 +122,7 @@ impl SubmissionArguments {
         let create_file = |path| OutputFile::create(path, is_own_receipt);
         let receipt_file = self.receipt.as_deref().map(create_file).transpose()?;
         signer.check_operations(call.operations.clone()).with_input_context("cannot sign")?;
+        signer.check_rules(&call).with_input_context("cannot sign")?;
         let context = PaymentContext::open(session, signer, self.timeout)?;
         let PaymentContext { ledger, index, .. } = &context;
         let _lock = match self.key {

@@ -7,6 +7,7 @@ mod heights;
 pub mod held_request;
 mod month_end;
 mod open_calls;
+mod references;
 mod refusals;
 pub mod runs;
 mod stopping;

@@ -64,6 +64,25 @@ fn seal_activates_rules_2_and_keeps_the_earlier_requests_valid() {
 }
 
 #[test]
+fn reference_of_over_35_characters_needs_rules_2() {
+    let mut chain = TestChain::with_rules(1, Digest::default()).unwrap();
+    let key = sign_request(&chain.epochs, true).request.key;
+    let [short, long] = ["𝄞".repeat(35), "x".repeat(36)].map(|text| {
+        let mut call = Call::default();
+        call.push_transfer(Transfer::default(), text.parse().unwrap());
+        Request::from_calls(key, 0, Lane::Keys, Height(0), Salt::default(), [call])
+    });
+    let members = chain.epochs.get_latest().members.clone();
+    let error = RulesError::NotActive { required: 2, active: 1 };
+    assert_eq!(
+        (short.check_form(&members), long.check_form(&members)),
+        (Ok(()), Err(error.into()))
+    );
+    chain.seal_change(chain.approve_change(Authority::Quorum, vec![ACTIVATION], 0..3));
+    assert_eq!(long.check_form(&chain.epochs.get_latest().members), Ok(()));
+}
+
+#[test]
 fn rules_2_needs_circuit_2_and_an_unknown_version_is_named() {
     let error = RulesError::Circuit(2);
     assert_eq!(TestChain::with_rules(2, CIRCUIT_1_PARAMETERS).err(), Some(error.into()));
