@@ -106,7 +106,7 @@ fn describe_action(
         ),
         Action::SetFrozen { is_frozen: true, .. } => {
             format!(
-                "Freeze {member}. It cannot pay or replace its keys, and still receives credits."
+                "Freeze {member}. It cannot pay or replace its keys, and still receives credits. Its unlocked grants end."
             )
         }
         Action::SetFrozen { is_frozen: false, .. } => format!("Unfreeze {member}."),
@@ -117,6 +117,10 @@ fn describe_action(
         Action::SetQuota(QuotaChange { quota, .. }) => {
             format!("Let {member} open {quota} more accounts, in place of its remaining quota.")
         }
+        Action::EndGrant { grant_id } => format!(
+            "End grant {grant_id} of member {}. If it is a lock, its grantee loses that collateral.",
+            grant_id.get_owner()
+        ),
         Action::SetSetting { setting, value } => {
             format!("Set {setting} to {value} on every validator.")
         }

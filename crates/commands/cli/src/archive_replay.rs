@@ -11,7 +11,7 @@ use silverbrook_client::LedgerPoint;
 use silverbrook_state::{LazyState, State};
 use silverbrook_storage::{self as storage, ArchiveReader, Snapshot, list_archives};
 use silverbrook_types::{
-    Account, AccountId, AccountOwners, FinalityHeader, FinalizedBatch, Height, Outcome,
+    Account, AccountId, AccountOwners, FinalityHeader, FinalizedBatch, Height, RowOutcome,
 };
 
 use crate::error::{InputContext, InputError, ensure_input};
@@ -62,7 +62,7 @@ impl<'a> ArchiveReplay<'a> {
             )
         })?;
         let (accounts, quotas) = (table.accounts().to_vec(), table.state().quotas().to_vec());
-        let mut snapshot = Snapshot { height, accounts, quotas };
+        let mut snapshot = Snapshot { height, accounts, quotas, grants: Default::default() };
         let has_exact_quotas = Cell::new(true);
         if !is_from_genesis {
             snapshot.undo_batches(series.read_batches())?;
@@ -210,7 +210,7 @@ pub fn is_opened_in_archives(
 ) -> anyhow::Result<bool> {
     let series = ArchiveSeries::open(session, path)?;
     Ok(series.read_batches().process_results(|mut batches| {
-        batches.any(|finalized| finalized.outcomes.contains(&Outcome::Opened(account)))
+        batches.any(|finalized| finalized.outcomes.contains(&RowOutcome::Opened(account)))
     })?)
 }
 

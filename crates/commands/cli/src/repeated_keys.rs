@@ -40,12 +40,11 @@ impl KeyLog {
     /// Skips the requests and calls whose operations were all rejected.
     pub fn append_batch(&mut self, finalized: &FinalizedBatch) -> io::Result<()> {
         let height = finalized.header().height;
-        for executed in finalized.batch.iterate_executed(&finalized.outcomes) {
+        for executed in finalized.batch.iterate_executed(&finalized.derive_outcomes()) {
             let member = executed.request.key.member;
             let mut append_use = |digest: Digest, index, outcomes: &[Outcome]| {
-                let has_effect =
-                    |outcome| matches!(outcome, &Outcome::Applied | &Outcome::Opened(_));
-                if !outcomes.iter().any(has_effect) {
+                let has_effect = |outcome| Outcome::as_str(outcome) == Outcome::Applied.as_str();
+                if !outcomes.iter().copied().any(has_effect) {
                     return Ok(());
                 }
                 let partition = &mut self.0[usize::from(digest.0[0]) % PARTITION_COUNT];

@@ -4,7 +4,7 @@
 use silverbrook_cli_support::table::receipts::RowStatus;
 use silverbrook_cli_support::table::transfers::ScheduledTransfer;
 use silverbrook_reference_ledger::ReferenceLedger;
-use silverbrook_types::{Account, Amount, Height, MemberIndex, Transfer};
+use silverbrook_types::{Account, Amount, Height, MemberIndex, Outcome, Transfer};
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 pub enum ReplayError {
@@ -75,8 +75,10 @@ pub fn replay_rows(
                 return Err(ReplayError::Position { row_index, height, actual, expected });
             }
             let ScheduledTransfer { from, to, amount, .. } = schedule[row_index];
-            let expected = ledger
-                .execute_transfer(owner, Transfer { from, to, amount, ..Transfer::default() });
+            let expected = Outcome::from(
+                ledger
+                    .execute_transfer(owner, Transfer { from, to, amount, ..Transfer::default() }),
+            );
             if outcome != expected {
                 let (actual, expected) = (outcome.as_str(), expected.as_str());
                 return Err(ReplayError::Outcome { row_index, actual, expected });

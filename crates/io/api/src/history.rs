@@ -2,11 +2,12 @@
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use silverbrook_types::{
-    AccountId, Amount, FeedTransfer, Height, MemberIndex, Reference, RequestId, Timeline, Transfer,
+    AccountId, Amount, FeedTransfer, GrantEvent, GrantId, Height, MemberIndex, Reference,
+    RequestId, Timeline, Transfer,
 };
 use utoipa::{IntoParams, ToSchema};
 
-use crate::{Cursor, Delimiter, ErrorCode, PageCursor, Problem};
+use crate::{Cursor, Delimiter, ErrorCode, GrantChange, PageCursor, Problem};
 
 /// The entries in a page of a statement or feed, if the query has no `limit`.
 pub const DEFAULT_PAGE_ENTRIES: usize = 100;
@@ -57,6 +58,14 @@ pub struct TransferRecord {
     pub status: String,
     #[serde(flatten)]
     pub transfer: TransferFields,
+    /// Present if the signer named a grant, or created one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>)]
+    pub grant_id: Option<GrantId>,
+    /// Present if a grant permitted the transfer: the member that it debits.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<u16>)]
+    pub payer: Option<MemberIndex>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -78,10 +87,14 @@ pub struct OperationRecord {
     pub index: u32,
     /// `applied`, or the reason for the rejection.
     pub status: String,
-    /// Null for an operation that opens an account.
+    /// Null for an operation that opens an account, or that creates or ends a grant.
     pub transfer: Option<TransferFields>,
     #[schema(value_type = Option<u32>, format = Int64)]
     pub opened_account: Option<AccountId>,
+    /// Present if the operation names a grant, or has created one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>)]
+    pub grant_id: Option<GrantId>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
@@ -201,10 +214,13 @@ pub struct FeedPage {
 pub struct FeedEntry {
     #[serde(flatten)]
     pub record: TransferRecord,
-    /// The member signed the transfer, whatever its status.
+    /// The member signed the transfer or is its `payer`, whatever its status.
     pub is_outgoing: bool,
     /// The transfer applied and credited an account of the member.
     pub is_incoming: bool,
+    /// Present if the entry is no transfer, but the creation or end of a grant. Its amount is then 0.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub grant: Option<GrantChange>,
 }
 
 impl TransferFields {
@@ -309,9 +325,13 @@ impl FeedEntry {
             request_id: transfer.request.id,
             status: transfer.outcome.as_str().into(),
             transfer: TransferFields::new(transfer.transfer, &transfer.get_reference()),
+            grant_id: transfer.grant.map(GrantEvent::get_grant_id),
+            payer: transfer.get_payer().filter(|&payer| payer != transfer.request.member),
         };
-        let (is_outgoing, is_incoming) = (record.member == member, transfer.payee == Some(member));
-        Self { record, is_outgoing, is_incoming }
+        let grant = transfer.grant.and_then(GrantChange::from_event);
+        let is_outgoing =
+            grant.is_none() && (record.member == member || record.payer == Some(member));
+        Self { record, is_outgoing, is_incoming: transfer.payee == Some(member), grant }
     }
 }
 

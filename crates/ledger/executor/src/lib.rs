@@ -15,7 +15,7 @@ use silverbrook_state::{LazyState, State, StateError, Undo, derive_quotas};
 use silverbrook_types::limits::{MAX_BATCH_OPERATIONS, MAX_HEIGHT};
 use silverbrook_types::{
     Account, BatchInput, BatchStatement, GenesisRoot, Height, MemberIndex, MemberOperation,
-    Outcome, QuotaChange, Transition,
+    QuotaChange, RowOutcome, Transition,
 };
 
 /// Everything that the prover needs for one batch. It does not borrow the state.
@@ -26,7 +26,7 @@ pub struct Witness {
     pub member_count: usize,
     pub quota_changes: Vec<QuotaChange>,
     pub operations: Vec<MemberOperation>,
-    pub outcomes: Vec<Outcome>,
+    pub outcomes: Vec<RowOutcome>,
     /// The account count before the batch.
     pub account_count: u32,
     /// The leaves that the batch accesses, before the batch, in order of index.
@@ -49,7 +49,7 @@ pub enum ExecutionError {
     TooManyOperations { count: usize },
     #[error("operation {index} has member {member}, expected an index below {member_count}")]
     UnknownMember { index: usize, member: MemberIndex, member_count: usize },
-    #[error("transfer {index} is linked, but is not followed by a transfer of the same member")]
+    #[error("transfer {index} is linked, but is not followed by a transfer")]
     MalformedLink { index: usize },
     #[error(transparent)]
     State(#[from] StateError),
@@ -88,7 +88,7 @@ pub fn execute_batch(
 pub fn execute_batch_lazily(
     state: &mut LazyState,
     input: &BatchInput,
-) -> Result<(Vec<Outcome>, Undo), ExecutionError> {
+) -> Result<(Vec<RowOutcome>, Undo), ExecutionError> {
     let outcomes = evaluate_input(state.accounts(), state.quotas(), input)?;
     let undo = state.apply_batch(input, &outcomes)?;
     Ok((outcomes, undo))
@@ -98,7 +98,7 @@ pub fn execute_batch_lazily(
 pub fn compute_outcomes(
     state: &State,
     operations: &[MemberOperation],
-) -> Result<Vec<Outcome>, ExecutionError> {
+) -> Result<Vec<RowOutcome>, ExecutionError> {
     rules::evaluate_batch(state.accounts(), state.quotas(), operations)
 }
 
@@ -106,7 +106,7 @@ fn evaluate_input(
     accounts: &[Account],
     quotas: &[u32],
     input: &BatchInput,
-) -> Result<Vec<Outcome>, ExecutionError> {
+) -> Result<Vec<RowOutcome>, ExecutionError> {
     // A quota change takes the row of one operation.
     let count = input.quota_changes.len() + input.operations.len();
     if count > MAX_BATCH_OPERATIONS {
@@ -122,7 +122,7 @@ pub fn collect_witness(
     genesis_root: GenesisRoot,
     height: Height,
     input: impl Into<BatchInput>,
-    outcomes: Vec<Outcome>,
+    outcomes: Vec<RowOutcome>,
 ) -> Witness {
     let BatchInput { new_member_count, quota_changes, operations } = input.into();
     let results = operations.iter().zip(&outcomes);

@@ -5,7 +5,7 @@ use std::hint::black_box;
 use foldhash::{HashMap, HashMapExt};
 use silverbrook_types::limits::{MAX_ACCOUNTS, MAX_BATCH_OPERATIONS};
 use silverbrook_types::{
-    Account, AccountId, Amount, MemberIndex, MemberOperation, Operation, Outcome, Transfer,
+    Account, AccountId, Amount, MemberIndex, MemberOperation, RowOperation, RowOutcome, Transfer,
 };
 
 use crate::ExecutionError;
@@ -20,9 +20,8 @@ fn check_batch(operations: &[MemberOperation], member_count: usize) -> Result<()
         if member.as_usize() >= member_count {
             return Err(ExecutionError::UnknownMember { index, member, member_count });
         }
-        let continues_group = |next: &MemberOperation| {
-            next.member == member && matches!(next.operation, Operation::Transfer(_))
-        };
+        let continues_group =
+            |next: &MemberOperation| matches!(next.operation, RowOperation::Transfer(_));
         if is_linked(operation) && !operations.get(index + 1).is_some_and(continues_group) {
             return Err(ExecutionError::MalformedLink { index });
         }
@@ -35,7 +34,7 @@ pub(crate) fn evaluate_batch(
     accounts: &[Account],
     quotas: &[u32],
     operations: &[MemberOperation],
-) -> Result<Vec<Outcome>, ExecutionError> {
+) -> Result<Vec<RowOutcome>, ExecutionError> {
     check_batch(operations, quotas.len())?;
     preload_accounts(accounts, operations);
     let mut overlay = Overlay {
@@ -55,7 +54,7 @@ pub(crate) fn evaluate_batch(
 /// Loads the accounts into the cache in a short loop, whose cache misses overlap.
 fn preload_accounts(accounts: &[Account], operations: &[MemberOperation]) {
     for operation in operations {
-        if let Operation::Transfer(Transfer { from, to, .. }) = operation.operation {
+        if let RowOperation::Transfer(Transfer { from, to, .. }) = operation.operation {
             black_box(
                 [from, to].map(|id| accounts.get(id.0 as usize).map(|account| account.owner)),
             );
@@ -64,7 +63,7 @@ fn preload_accounts(accounts: &[Account], operations: &[MemberOperation]) {
 }
 
 fn is_linked(operation: &MemberOperation) -> bool {
-    matches!(operation.operation, Operation::Transfer(Transfer { linked: true, .. }))
+    matches!(operation.operation, RowOperation::Transfer(Transfer { linked: true, .. }))
 }
 
 /// The changes of the batch so far, over the state before it.
@@ -78,20 +77,20 @@ struct Overlay<'a> {
 }
 
 impl Overlay<'_> {
-    fn evaluate_group(&mut self, group: &[MemberOperation], outcomes: &mut Vec<Outcome>) {
+    fn evaluate_group(&mut self, group: &[MemberOperation], outcomes: &mut Vec<RowOutcome>) {
         let start = outcomes.len();
         self.group_undo.clear();
         for (index, &MemberOperation { member, operation }) in group.iter().enumerate() {
             let result = match operation {
-                Operation::Transfer(transfer) => self.apply_transfer(member, transfer),
-                Operation::OpenAccount => self.open_account(member),
+                RowOperation::Transfer(transfer) => self.apply_transfer(member, transfer),
+                RowOperation::OpenAccount => self.open_account(member),
             };
             match result {
                 Ok(outcome) => outcomes.push(outcome),
                 Err(rejection) => {
                     self.accounts.extend(self.group_undo.drain(..).rev());
                     outcomes.truncate(start);
-                    outcomes.resize(start + group.len(), Outcome::LinkedFailed);
+                    outcomes.resize(start + group.len(), RowOutcome::LinkedFailed);
                     outcomes[start + index] = rejection;
                     return;
                 }
@@ -103,35 +102,35 @@ impl Overlay<'_> {
         &mut self,
         member: MemberIndex,
         transfer: Transfer,
-    ) -> Result<Outcome, Outcome> {
+    ) -> Result<RowOutcome, RowOutcome> {
         let amount = transfer.amount.0;
         if amount == 0 || transfer.from == transfer.to {
-            return Err(Outcome::Invalid);
+            return Err(RowOutcome::Invalid);
         }
         let accounts = self.get_account(transfer.from).zip(self.get_account(transfer.to));
-        let (from, to) = accounts.ok_or(Outcome::UnknownAccount)?;
+        let (from, to) = accounts.ok_or(RowOutcome::UnknownAccount)?;
         if from.owner != member {
-            return Err(Outcome::NotOwner);
+            return Err(RowOutcome::NotOwner);
         }
-        let remainder = from.balance.0.checked_sub(amount).ok_or(Outcome::InsufficientFunds)?;
+        let remainder = from.balance.0.checked_sub(amount).ok_or(RowOutcome::InsufficientFunds)?;
         self.group_undo.extend([(transfer.from, from), (transfer.to, to)]);
         self.accounts.insert(transfer.from, Account { balance: Amount(remainder), ..from });
         // The sum of all balances is below 2^63, so this cannot overflow.
         self.accounts.insert(transfer.to, Account { balance: Amount(to.balance.0 + amount), ..to });
-        Ok(Outcome::Applied)
+        Ok(RowOutcome::Applied)
     }
 
-    fn open_account(&mut self, member: MemberIndex) -> Result<Outcome, Outcome> {
+    fn open_account(&mut self, member: MemberIndex) -> Result<RowOutcome, RowOutcome> {
         // Under circuit 1 a full tree implies that every quota is zero.
         if self.account_count == MAX_ACCOUNTS {
-            return Err(Outcome::QuotaExceeded);
+            return Err(RowOutcome::QuotaExceeded);
         }
         let quota = &mut self.quotas[member.as_usize()];
-        *quota = quota.checked_sub(1).ok_or(Outcome::QuotaExceeded)?;
+        *quota = quota.checked_sub(1).ok_or(RowOutcome::QuotaExceeded)?;
         let id = AccountId(self.account_count);
         self.account_count += 1;
         self.accounts.insert(id, Account { owner: member, balance: Amount(0) });
-        Ok(Outcome::Opened(id))
+        Ok(RowOutcome::Opened(id))
     }
 
     fn get_account(&self, id: AccountId) -> Option<Account> {

@@ -16,7 +16,8 @@ fn main() -> Result<(), Box<dyn Error>> {
         let from = rand::random_range(0..ACCOUNT_COUNT);
         let to = (from + rand::random_range(1..ACCOUNT_COUNT)) % ACCOUNT_COUNT;
         let (from, to, amount) = (AccountId(from), AccountId(to), Amount(1));
-        let operation = Operation::Transfer(Transfer { from, to, amount, ..Transfer::default() });
+        let operation =
+            RowOperation::Transfer(Transfer { from, to, amount, ..Transfer::default() });
         MemberOperation { member: MemberIndex(0), operation }
     };
     for group_length in [4000, 16_000, 256_000] {
@@ -24,7 +25,7 @@ fn main() -> Result<(), Box<dyn Error>> {
         for _ in 0..21 {
             let operations: Vec<_> = (0..group_length).map(create_transfer).collect();
             let start = Instant::now();
-            state.apply_outcomes(&operations, &vec![Outcome::Applied; operations.len()])?;
+            state.apply_outcomes(&operations, &vec![RowOutcome::Applied; operations.len()])?;
             durations.push(start.elapsed());
         }
         durations.sort();

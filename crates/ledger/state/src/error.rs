@@ -2,7 +2,7 @@
 
 use silverbrook_stark::hash::NonCanonicalLimb;
 use silverbrook_types::limits::{MAX_ACCOUNTS, MAX_MEMBERS, MAX_SUPPLY};
-use silverbrook_types::{AccountId, MemberIndex, Outcome, StateRoot};
+use silverbrook_types::{AccountId, MemberIndex, RowOutcome, StateRoot};
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum StateError {
@@ -25,7 +25,7 @@ pub enum StateError {
     #[error(
         "operation {index} cannot have outcome {outcome:?} in this state; apply batches in order"
     )]
-    InapplicableOutcome { index: usize, outcome: Outcome },
+    InapplicableOutcome { index: usize, outcome: RowOutcome },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

@@ -17,7 +17,7 @@ use silverbrook_stark::Val;
 use silverbrook_stark::hash::{Digest, WIDTH, permute, permute_many};
 use silverbrook_types::limits::MAX_ACCOUNTS;
 use silverbrook_types::{
-    Account, AccountId, MemberIndex, MemberOperation, Operation, Outcome, QuotaChange,
+    Account, AccountId, MemberIndex, MemberOperation, QuotaChange, RowOperation, RowOutcome,
 };
 
 pub const LIMB_BITS: usize = 22;
@@ -80,18 +80,18 @@ pub fn encode_account_count<T: PrimeCharacteristicRing>(account_count: T) -> Dig
 ///
 /// An open debits the member's quota. An id past the account range, and the id of an open that
 /// was rejected, map to an empty slot; the two addresses are equal only if the two ids are.
-pub fn get_addresses(operation: &MemberOperation, outcome: Outcome) -> [u32; 2] {
+pub fn get_addresses(operation: &MemberOperation, outcome: RowOutcome) -> [u32; 2] {
     let locate =
         |id: AccountId, empty_address| if id.0 < MAX_ACCOUNTS { id.0 } else { empty_address };
     match operation.operation {
-        Operation::Transfer(transfer) => [
+        RowOperation::Transfer(transfer) => [
             locate(transfer.from, EMPTY_ADDRESS),
             locate(transfer.to, EMPTY_ADDRESS + u32::from(transfer.from != transfer.to)),
         ],
-        Operation::OpenAccount => [
+        RowOperation::OpenAccount => [
             FIRST_QUOTA_ADDRESS + u32::from(operation.member.0),
             match outcome {
-                Outcome::Opened(id) => locate(id, EMPTY_ADDRESS),
+                RowOutcome::Opened(id) => locate(id, EMPTY_ADDRESS),
                 _ => EMPTY_ADDRESS,
             },
         ],

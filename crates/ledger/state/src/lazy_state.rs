@@ -1,6 +1,6 @@
 //! A state that hashes only on demand.
 
-use silverbrook_types::{Account, BatchInput, Outcome};
+use silverbrook_types::{Account, BatchInput, RowOutcome};
 
 use crate::{State, StateError, Undo};
 
@@ -25,7 +25,7 @@ impl LazyState {
     pub fn apply_batch(
         &mut self,
         input: &BatchInput,
-        outcomes: &[Outcome],
+        outcomes: &[RowOutcome],
     ) -> Result<Undo, StateError> {
         self.0.write_batch(input, outcomes)
     }

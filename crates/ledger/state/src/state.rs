@@ -8,7 +8,7 @@ use silverbrook_stark::Val;
 use silverbrook_stark::hash::{Digest, decode_state_root, encode_state_root};
 use silverbrook_types::limits::{MAX_ACCOUNTS, MAX_MEMBERS, MAX_SUPPLY};
 use silverbrook_types::{
-    Account, AccountId, Amount, BatchInput, MemberIndex, MemberOperation, Operation, Outcome,
+    Account, AccountId, Amount, BatchInput, MemberIndex, MemberOperation, RowOperation, RowOutcome,
     StateRoot,
 };
 
@@ -132,7 +132,7 @@ impl State {
     pub fn apply_outcomes(
         &mut self,
         operations: &[MemberOperation],
-        outcomes: &[Outcome],
+        outcomes: &[RowOutcome],
     ) -> Result<Undo, StateError> {
         let undo = self.write_outcomes(operations, outcomes)?;
         self.rehash();
@@ -143,7 +143,7 @@ impl State {
     pub fn apply_batch(
         &mut self,
         input: &BatchInput,
-        outcomes: &[Outcome],
+        outcomes: &[RowOutcome],
     ) -> Result<Undo, StateError> {
         let undo = self.write_batch(input, outcomes)?;
         self.rehash();
@@ -154,7 +154,7 @@ impl State {
     pub(crate) fn write_batch(
         &mut self,
         input: &BatchInput,
-        outcomes: &[Outcome],
+        outcomes: &[RowOutcome],
     ) -> Result<Undo, StateError> {
         let quotas = derive_quotas(self.quotas(), input)?;
         let previous = (quotas != self.quotas()).then(|| self.replace_quotas(quotas));
@@ -170,7 +170,7 @@ impl State {
     fn write_outcomes(
         &mut self,
         operations: &[MemberOperation],
-        outcomes: &[Outcome],
+        outcomes: &[RowOutcome],
     ) -> Result<Undo, StateError> {
         let (operation_count, outcome_count) = (operations.len(), outcomes.len());
         if operation_count != outcome_count {
@@ -255,11 +255,11 @@ impl State {
     fn apply_outcome(
         &mut self,
         operation: &MemberOperation,
-        outcome: Outcome,
+        outcome: RowOutcome,
         undo: &mut Undo,
     ) -> Option<()> {
         match (operation.operation, outcome) {
-            (Operation::Transfer(transfer), Outcome::Applied) => {
+            (RowOperation::Transfer(transfer), RowOutcome::Applied) => {
                 let indices = [transfer.from, transfer.to].map(|id| id.0 as usize);
                 let [from, to] = self.accounts.values.get_disjoint_mut(indices).ok()?;
                 let remainder = from.balance.0.checked_sub(transfer.amount.0)?;
@@ -268,21 +268,21 @@ impl State {
                 // The sum of all balances is below 2^63, so this cannot overflow.
                 to.balance.0 += transfer.amount.0;
             }
-            (Operation::OpenAccount, Outcome::Opened(id)) if id.0 == self.account_count() => {
+            (RowOperation::OpenAccount, RowOutcome::Opened(id)) if id.0 == self.account_count() => {
                 let quota = self.quotas.values.get_mut(operation.member.as_usize())?;
                 *quota = quota.checked_sub(1)?;
                 self.accounts.values.push(Account { owner: operation.member, balance: Amount(0) });
                 undo.openers.push(operation.member);
             }
-            (_, Outcome::Applied | Outcome::Opened(_)) => return None,
+            (_, RowOutcome::Applied | RowOutcome::Opened(_)) => return None,
             (
                 _,
-                Outcome::Invalid
-                | Outcome::UnknownAccount
-                | Outcome::NotOwner
-                | Outcome::InsufficientFunds
-                | Outcome::LinkedFailed
-                | Outcome::QuotaExceeded,
+                RowOutcome::Invalid
+                | RowOutcome::UnknownAccount
+                | RowOutcome::NotOwner
+                | RowOutcome::InsufficientFunds
+                | RowOutcome::LinkedFailed
+                | RowOutcome::QuotaExceeded,
             ) => {}
         }
         Some(())

@@ -6,11 +6,12 @@ use silverbrook_state::layout::{ACCOUNT_ROOT_LEVEL, Slot, encode_leaf, hash_pair
 use silverbrook_state::{AccountProof, LazyState, State, StateError, compute_state_root};
 use silverbrook_types::limits::{MAX_ACCOUNTS, MAX_MEMBERS, MAX_SUPPLY};
 use silverbrook_types::{
-    Account, AccountId, Amount, MemberIndex, MemberOperation, Operation, Outcome, Transfer, encode,
+    Account, AccountId, Amount, MemberIndex, MemberOperation, RowOperation, RowOutcome, Transfer,
+    encode,
 };
 
 const OPEN: MemberOperation =
-    MemberOperation { member: MemberIndex(1), operation: Operation::OpenAccount };
+    MemberOperation { member: MemberIndex(1), operation: RowOperation::OpenAccount };
 
 fn create_account(owner: u16, balance: u64) -> Account {
     Account { owner: MemberIndex(owner), balance: Amount(balance) }
@@ -23,7 +24,7 @@ fn create_state(account_count: u32) -> State {
 
 fn create_transfer(from: u32, to: u32, amount: u64) -> MemberOperation {
     let (from, to, amount) = (AccountId(from), AccountId(to), Amount(amount));
-    let operation = Operation::Transfer(Transfer { from, to, amount, ..Transfer::default() });
+    let operation = RowOperation::Transfer(Transfer { from, to, amount, ..Transfer::default() });
     MemberOperation { member: MemberIndex(0), operation }
 }
 
@@ -37,11 +38,11 @@ proptest! {
         transfers in prop::collection::vec((any::<u32>(), any::<u32>(), 0..1_u64 << 30), 0..50),
     ) {
         let original = create_state(account_count);
-        let opens = (0..open_count).map(|index| (OPEN, Outcome::Opened(AccountId(account_count + index))));
+        let opens = (0..open_count).map(|index| (OPEN, RowOutcome::Opened(AccountId(account_count + index))));
         let transfers = transfers.iter()
             .map(|(from, to, amount)| (from % account_count, to % (account_count + open_count), amount))
             .filter(|(from, to, _)| from != to)
-            .map(|(from, to, &amount)| (create_transfer(from, to, amount), Outcome::Applied));
+            .map(|(from, to, &amount)| (create_transfer(from, to, amount), RowOutcome::Applied));
         let (operations, outcomes): (Vec<_>, Vec<_>) = opens.chain(transfers).unzip();
 
         let mut state = original.clone();
@@ -90,9 +91,11 @@ fn root_of_a_large_batch_and_of_its_revert_equals_the_definition() {
         let accounts = create_state(account_count).accounts().to_vec();
         let mut state = State::new(accounts, vec![0, 5_000]).unwrap();
         check_root(&state);
-        let opens = (account_count..).take(5_000).map(|id| (OPEN, Outcome::Opened(AccountId(id))));
-        let transfers =
-            (1..account_count).step_by(7).map(|to| (create_transfer(0, to, 1), Outcome::Applied));
+        let opens =
+            (account_count..).take(5_000).map(|id| (OPEN, RowOutcome::Opened(AccountId(id))));
+        let transfers = (1..account_count)
+            .step_by(7)
+            .map(|to| (create_transfer(0, to, 1), RowOutcome::Applied));
         let (operations, outcomes): (Vec<_>, Vec<_>) = opens.chain(transfers).unzip();
         let undo = state.apply_outcomes(&operations, &outcomes).unwrap();
         check_root(&state);
@@ -140,16 +143,16 @@ fn altered_account_proof_is_rejected() {
 fn inapplicable_outcome_changes_nothing() {
     let original = create_state(3);
     for (operation, outcome) in [
-        (create_transfer(0, 1, 1 << 40), Outcome::Applied),
-        (create_transfer(0, 4, 1), Outcome::Applied),
-        (create_transfer(0, 0, 1), Outcome::Applied),
-        (OPEN, Outcome::Opened(AccountId(3))),
-        (MemberOperation { member: MemberIndex(0), ..OPEN }, Outcome::Opened(AccountId(4))),
+        (create_transfer(0, 1, 1 << 40), RowOutcome::Applied),
+        (create_transfer(0, 4, 1), RowOutcome::Applied),
+        (create_transfer(0, 0, 1), RowOutcome::Applied),
+        (OPEN, RowOutcome::Opened(AccountId(3))),
+        (MemberOperation { member: MemberIndex(0), ..OPEN }, RowOutcome::Opened(AccountId(4))),
     ] {
         let mut state = original.clone();
         let result = state.apply_outcomes(
             &[OPEN, create_transfer(0, 3, 1), operation],
-            &[Outcome::Opened(AccountId(3)), Outcome::Applied, outcome],
+            &[RowOutcome::Opened(AccountId(3)), RowOutcome::Applied, outcome],
         );
         assert_eq!(result.unwrap_err(), StateError::InapplicableOutcome { index: 2, outcome });
         assert_eq!((state.accounts(), state.quotas()), (original.accounts(), original.quotas()));

@@ -34,7 +34,7 @@ fn main() -> Result<(), Box<dyn Error>> {
             .sign(genesis_root, &keys[member.as_usize()])
     };
     let batch = Arc::new(Batch::new((0..request_count).map(create_request).collect()));
-    let outcomes = vec![Outcome::Applied; batch.count_operations()];
+    let outcomes = vec![RowOutcome::Applied; batch.count_operations()];
     let owners: AccountOwners =
         (0..ACCOUNT_COUNT).map(|index| MemberIndex(index as u16 % MEMBER_COUNT)).collect();
     let header = FinalityHeader::genesis(members.ledger());

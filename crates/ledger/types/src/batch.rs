@@ -9,19 +9,42 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use crate::limits::{MAX_BATCH_EXTENSION_BYTES, MAX_BATCH_OPERATIONS};
 use crate::request::verify_signatures;
 use crate::{
-    Digest, Height, LaneKey, MemberOperation, MemberRegistry, Outcome, Request, RequestError,
-    RequestKey, Seal, SealError, SignedRequest, deserialize_requests, read_vector,
+    Digest, GrantDecisions, Height, LaneKey, MemberOperation, MemberRegistry, Outcome, Request,
+    RequestError, RequestKey, RowOutcome, RulesError, Seal, SealError, SignedRequest, TaggedField,
+    TaggedList, Verdict, deserialize_requests, read_vector,
 };
 
 /// Stands before the request count of a batch with a seal, and is followed by the seal.
 pub(crate) const SEAL_MARKER: u32 = u32::MAX;
+/// Set in the request count if a list of [`BatchField`]s ends the batch.
+pub(crate) const BATCH_FIELDS_MARKER: u32 = 1 << 30;
 
 /// A batch with neither requests nor a seal only advances the ledger's timestamp.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Batch {
     pub requests: Vec<SignedRequest>,
-    /// Makes the batch its epoch's last. Such a batch has no requests.
+    /// Makes the batch its epoch's last. Such a batch has no requests and no fields.
     pub seal: Option<Arc<Seal>>,
+    pub fields: TaggedList<BatchField>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum BatchField {
+    Grants(GrantDecisions),
+}
+
+impl TaggedField for BatchField {
+    fn get_tag(&self) -> u8 {
+        match self {
+            Self::Grants(_) => 0,
+        }
+    }
+
+    fn get_rules_version(&self) -> u16 {
+        match self {
+            Self::Grants(_) => 2,
+        }
+    }
 }
 
 /// A request of a batch, with its outcomes.
@@ -49,6 +72,10 @@ pub enum BatchError {
     ExtensionBytes(usize),
     #[error("request {} of member {} is repeated", .0.id, .0.member)]
     Duplicate(RequestKey),
+    #[error("the verdicts of the grant rules are out of order, or not those that the rules give")]
+    Verdicts,
+    #[error(transparent)]
+    Rules(#[from] RulesError),
     #[error(transparent)]
     Request(#[from] RequestError),
     #[error(transparent)]
@@ -58,15 +85,20 @@ pub enum BatchError {
 impl BorshSerialize for Batch {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
         self.seal.iter().try_for_each(|seal| (SEAL_MARKER, seal).serialize(writer))?;
-        self.requests.serialize(writer)
+        self.encode_request_count().serialize(writer)?;
+        self.requests.iter().try_for_each(|signed| signed.serialize(writer))?;
+        self.fields.serialize(writer)
     }
 }
 
 impl BorshDeserialize for Batch {
     fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
-        let prefix = <[u8; 4]>::deserialize_reader(reader)?;
-        if u32::from_le_bytes(prefix) != SEAL_MARKER {
-            return deserialize_requests(&mut prefix.as_slice().chain(reader)).map(Self::new);
+        let prefix = u32::deserialize_reader(reader)?;
+        if prefix != SEAL_MARKER {
+            let request_count = (prefix & !BATCH_FIELDS_MARKER).to_le_bytes();
+            let requests = deserialize_requests(&mut request_count.chain(&mut *reader))?;
+            let fields = TaggedList::read_if_marked(reader, prefix & BATCH_FIELDS_MARKER != 0)?;
+            return Ok(Self { requests, seal: None, fields });
         }
         let seal = Seal::deserialize_reader(reader)?;
         read_vector::<SignedRequest>(reader, "request count of a seal", 0)?;
@@ -76,11 +108,30 @@ impl BorshDeserialize for Batch {
 
 impl Batch {
     pub fn new(requests: Vec<SignedRequest>) -> Self {
-        Self { requests, seal: None }
+        Self { requests, ..Self::default() }
     }
 
-    pub fn from_seal(seal: Seal) -> Self {
-        Self { requests: Vec::new(), seal: Some(Arc::new(seal)) }
+    pub fn from_seal(seal: impl Into<Arc<Seal>>) -> Self {
+        Self { seal: Some(seal.into()), ..Self::default() }
+    }
+
+    /// `decisions` come from [`GrantTable::decide_batch`](crate::GrantTable::decide_batch).
+    pub fn set_grant_decisions(&mut self, decisions: Option<GrantDecisions>) {
+        decisions
+            .into_iter()
+            .for_each(|decisions| self.fields.insert(BatchField::Grants(decisions)));
+    }
+
+    pub fn get_grant_decisions(&self) -> Option<&GrantDecisions> {
+        self.fields.iter().map(|BatchField::Grants(decisions)| decisions).next()
+    }
+
+    pub fn get_verdicts(&self) -> &[(u32, Verdict)] {
+        self.get_grant_decisions().map_or(&[], |decisions| &decisions.verdicts)
+    }
+
+    pub(crate) fn encode_request_count(&self) -> u32 {
+        self.requests.len() as u32 | if self.fields.is_empty() { 0 } else { BATCH_FIELDS_MARKER }
     }
 
     pub fn compute_digest(&self) -> Digest {
@@ -91,12 +142,31 @@ impl Batch {
         self.requests.iter().map(|signed| signed.request.operations.len()).sum()
     }
 
-    /// All operations, in execution order.
+    /// The row of each operation, in execution order. It accepts any verdicts.
     pub fn collect_operations(&self) -> Vec<MemberOperation> {
-        self.requests.iter().flat_map(|signed| signed.request.iterate_operations()).collect()
+        let mut rows = Vec::with_capacity(self.count_operations());
+        self.requests.iter().for_each(|signed| rows.extend(signed.request.iterate_operations()));
+        for (index, verdict) in self.get_verdicts() {
+            if let (Some(row), Verdict::Denied(_)) = (rows.get_mut(*index as usize), verdict) {
+                row.deny_transfer();
+            }
+        }
+        rows
     }
 
-    /// Pairs each request with its part of `outcomes`, which has one item per operation.
+    /// The outcome of each operation, given that of each row. A verdict explains an `Invalid` row,
+    /// so a prover has no choice between two results.
+    pub fn derive_outcomes(&self, row_outcomes: &[RowOutcome]) -> Vec<Outcome> {
+        let mut outcomes: Vec<_> = row_outcomes.iter().copied().map(Outcome::from).collect();
+        for (index, verdict) in self.get_verdicts() {
+            if let Some(outcome @ Outcome::Invalid) = outcomes.get_mut(*index as usize) {
+                *outcome = verdict.into();
+            }
+        }
+        outcomes
+    }
+
+    /// Pairs each request with its part of `outcomes`, which come from [`Self::derive_outcomes`].
     pub fn iterate_executed<'a>(
         &'a self,
         outcomes: &'a [Outcome],
@@ -112,7 +182,9 @@ impl Batch {
     /// Checks the size and each request's form. A batch that passes is provable.
     pub fn check_form(&self, members: &MemberRegistry) -> Result<(), BatchError> {
         if let Some(seal) = &self.seal {
-            self.requests.is_empty().then_some(()).ok_or(SealError::Form)?;
+            (self.requests.is_empty() && self.fields.is_empty())
+                .then_some(())
+                .ok_or(SealError::Form)?;
             seal.check_form(members.epoch(), members.member_count())?;
         }
         if self.count_operations() > MAX_BATCH_OPERATIONS {
@@ -123,7 +195,24 @@ impl Batch {
         if byte_count > MAX_BATCH_EXTENSION_BYTES {
             return Err(BatchError::ExtensionBytes(byte_count));
         }
-        Ok(self.requests.iter().try_for_each(|signed| signed.request.check_form(members))?)
+        self.requests.iter().try_for_each(|signed| signed.request.check_form(members))?;
+        members.get_rules()?.check_active(self.fields.get_rules_version())?;
+        self.check_verdict_form(members.member_count())
+    }
+
+    /// A row can be proved only if its member exists, and a grant id may name any.
+    fn check_verdict_form(&self, member_count: usize) -> Result<(), BatchError> {
+        let mut verdicts = self.get_verdicts().iter().peekable();
+        let rows = self.requests.iter().flat_map(|signed| signed.request.iterate_operations());
+        for (row, index) in rows.zip(0..) {
+            let verdict = verdicts.next_if(|entry| entry.0 == index);
+            if row.member.as_usize() >= member_count
+                && !matches!(verdict, Some((_, Verdict::Denied(_))))
+            {
+                return Err(BatchError::Verdicts);
+            }
+        }
+        verdicts.next().map_or(Ok(()), |_| Err(BatchError::Verdicts))
     }
 
     /// Checks all that depends only on the batch and its timestamp.

@@ -168,19 +168,26 @@ impl Call {
 
     /// Appends `transfer`, with `reference` instead of its own.
     pub fn push_transfer(&mut self, transfer: Transfer, reference: Reference) {
-        let reference = match reference {
-            Reference::Number(number) => number,
-            Reference::Text(text) => {
-                self.references.insert(self.operations.len() as u16, text);
-                0
-            }
-        };
-        self.operations.push(Operation::Transfer(Transfer { reference, ..transfer }));
+        self.push_operation(Operation::Transfer(transfer), reference);
     }
 
-    /// `None` unless the operation at `index` is a transfer.
+    /// Appends `operation`, with `reference` instead of its own if it can have one.
+    pub fn push_operation(&mut self, mut operation: Operation, reference: Reference) {
+        if let Some(number) = operation.get_reference_mut() {
+            *number = match reference {
+                Reference::Number(number) => number,
+                Reference::Text(text) => {
+                    self.references.insert(self.operations.len() as u16, text);
+                    0
+                }
+            };
+        }
+        self.operations.push(operation);
+    }
+
+    /// `None` unless the operation at `index` can have a reference.
     pub fn get_reference(&self, index: usize) -> Option<Reference> {
-        let number = self.operations.get(index)?.as_transfer()?.reference;
+        let number = self.operations.get(index)?.get_numeric_reference()?;
         Some(Reference::new(number, self.references.get(&(index as u16))))
     }
 
@@ -277,11 +284,13 @@ impl Request {
         found.ok().map(|reference_index| &references[reference_index].1)
     }
 
-    /// The encoded length of the extension and the fields, which counts towards
+    /// The encoded length of the extension, the fields and what grants add, which counts towards
     /// `MAX_BATCH_EXTENSION_BYTES`.
     pub fn count_extension_bytes(&self) -> usize {
         let extension_bytes = self.extension.as_ref().map_or(Ok(0), borsh::object_length);
-        extension_bytes.unwrap_or(0) + borsh::object_length(&self.fields).unwrap_or(0)
+        extension_bytes.unwrap_or(0)
+            + borsh::object_length(&self.fields).unwrap_or(0)
+            + self.operations.iter().map(Operation::count_extension_bytes).sum::<usize>()
     }
 }
 
@@ -299,9 +308,7 @@ impl RequestExtension {
                 return Err(RequestError::EmptyCall(call_index));
             } else if call.annotation.len() > MAX_ANNOTATION_BYTES {
                 return Err(RequestError::AnnotationLength(call.annotation.len()));
-            } else if let Some(Operation::Transfer(Transfer { linked: true, .. })) =
-                operations[range.clone()].last()
-            {
+            } else if operations[range.clone()].last().is_some_and(Operation::is_linked) {
                 return Err(RequestError::LinkAcrossCalls(range.end - 1));
             } else if let Some(key) = call.key.filter(|&key| !keys.insert(key)) {
                 return Err(RequestError::DuplicateKey(key));
@@ -309,8 +316,8 @@ impl RequestExtension {
         }
         let mut min_index = 0;
         for index in self.references.iter().map(|reference| usize::from(reference.0)) {
-            match operations.get(index) {
-                Some(Operation::Transfer(Transfer { reference: 0, .. })) if index >= min_index => {
+            match operations.get(index).and_then(Operation::get_numeric_reference) {
+                Some(0) if index >= min_index => {
                     min_index = index + 1;
                 }
                 _ => return Err(RequestError::TextReference(index)),

@@ -6,17 +6,22 @@ use std::io;
 use borsh::BorshDeserialize;
 use integer_encoding::VarInt;
 
-use crate::batch::SEAL_MARKER;
+use crate::batch::{BATCH_FIELDS_MARKER, SEAL_MARKER};
 use crate::limits::{MAX_BATCH_EXTENSION_BYTES, MAX_BATCH_OPERATIONS, MAX_REQUEST_CALLS};
 use crate::{
-    AccountId, Amount, Batch, CallHeader, EXTENSION_MARKER, FIELDS_MARKER, Height, MemberIndex,
-    Operation, Outcome, Request, RequestExtension, RequestKey, SignedRequest, TaggedList, Transfer,
-    append_encoding, deserialize_references,
+    AccountId, Amount, Batch, CallHeader, EXTENSION_MARKER, FIELDS_MARKER, GrantId, GrantTerms,
+    Height, MemberIndex, Operation, Request, RequestExtension, RequestKey, RowOutcome,
+    SignedRequest, TaggedList, Transfer, append_encoding, deserialize_references,
 };
 
-/// Flags in an operation's tag. Its other bits hold the code of the outcome.
+/// An operation's tag holds the code of the outcome, a flag, and one of the kinds.
+const OUTCOME_MASK: u8 = 7;
 const LINKED: u8 = 8;
+const TRANSFER: u8 = 0;
 const OPEN_ACCOUNT: u8 = 16;
+const DELEGATED_TRANSFER: u8 = 32;
+const CREATE_GRANT: u8 = 48;
+const END_GRANT: u8 = 64;
 /// Set in the member index, instead of `EXTENSION_MARKER`, if the extension is compact too.
 const COMPACT_EXTENSION_MARKER: u32 = 1 << 16;
 const BORSH_EXTENSION_MARKER: u32 = EXTENSION_MARKER as u32;
@@ -36,12 +41,12 @@ pub enum ExtensionFormat {
     Compact,
 }
 
-/// Appends `batch` to `output`. An operation beyond the end of `outcomes` gets `Outcome::Applied`.
+/// Appends `batch` to `output`. An operation beyond the end of `outcomes` gets `RowOutcome::Applied`.
 pub fn encode_batch(
     output: &mut Vec<u8>,
     batch: &Batch,
     timestamp_ms: u64,
-    outcomes: &[Outcome],
+    outcomes: &[RowOutcome],
     format: ExtensionFormat,
 ) {
     let mut outcomes = outcomes.iter().copied();
@@ -49,7 +54,7 @@ pub fn encode_batch(
         put_varint(output, SEAL_MARKER);
         append_encoding(output, seal);
     }
-    put_varint(output, batch.requests.len());
+    put_varint(output, batch.encode_request_count());
     for SignedRequest { request, signature } in &batch.requests {
         append_encoding(output, &(request.key.id, signature));
         let marker = match (&request.extension, format) {
@@ -65,7 +70,7 @@ pub fn encode_batch(
             encode_operation(
                 output,
                 operation,
-                outcomes.next().unwrap_or(Outcome::Applied),
+                outcomes.next().unwrap_or(RowOutcome::Applied),
                 &mut reference,
             );
         }
@@ -75,16 +80,17 @@ pub fn encode_batch(
         });
         append_encoding(output, &request.fields);
     }
+    append_encoding(output, &batch.fields);
 }
 
 /// Takes a batch and its outcomes from the start of `input`.
-pub fn decode_batch(input: &mut &[u8], timestamp_ms: u64) -> Option<(Batch, Vec<Outcome>)> {
+pub fn decode_batch(input: &mut &[u8], timestamp_ms: u64) -> Option<(Batch, Vec<RowOutcome>)> {
     let prefix: u32 = take_varint(input)?;
     let seal = take_optional(input, prefix == SEAL_MARKER).ok()?;
     let request_count = if seal.is_some() { take_varint(input)? } else { prefix };
     let (mut requests, mut outcomes) = (Vec::new(), Vec::new());
     let mut remaining_call_count = MAX_BATCH_CALLS;
-    for _ in 0..request_count {
+    for _ in 0..request_count & !BATCH_FIELDS_MARKER {
         let (id, signature) = BorshDeserialize::deserialize(input).ok()?;
         let member: u32 = take_varint(input)?;
         let fields_marker = member as u16 & FIELDS_MARKER;
@@ -92,7 +98,7 @@ pub fn decode_batch(input: &mut &[u8], timestamp_ms: u64) -> Option<(Batch, Vec<
         let key = RequestKey { member: MemberIndex(member as u16 & !EXTENSION_MARKER), id };
         let expiry_ms = timestamp_ms.wrapping_add(take_varint(input)?);
         let operation_count: usize = take_varint(input)?;
-        // An operation can take 1 byte here and takes 40 in memory, and `input` may be a peer's.
+        // An operation can take 1 byte here and takes 56 in memory, and `input` may be a peer's.
         if operation_count > MAX_BATCH_OPERATIONS - outcomes.len() {
             return None;
         }
@@ -115,7 +121,9 @@ pub fn decode_batch(input: &mut &[u8], timestamp_ms: u64) -> Option<(Batch, Vec<
         let request = Request { key, expiry_ms, operations, extension, fields };
         requests.push(SignedRequest { request, signature });
     }
-    Some((Batch { requests, seal }, outcomes))
+    let fields =
+        TaggedList::read_if_marked(input, request_count & BATCH_FIELDS_MARKER != 0).ok()?;
+    Some((Batch { requests, seal, fields }, outcomes))
 }
 
 /// Appends `value` in LEB128, after zigzag encoding if it is signed.
@@ -187,58 +195,88 @@ fn decode_extension(
 fn encode_operation(
     output: &mut Vec<u8>,
     operation: &Operation,
-    outcome: Outcome,
+    outcome: RowOutcome,
     reference: &mut u64,
 ) {
     let (code, opened_account) = match outcome {
-        Outcome::Applied => (0, None),
-        Outcome::Invalid => (1, None),
-        Outcome::UnknownAccount => (2, None),
-        Outcome::NotOwner => (3, None),
-        Outcome::InsufficientFunds => (4, None),
-        Outcome::LinkedFailed => (5, None),
-        Outcome::QuotaExceeded => (6, None),
-        Outcome::Opened(account) => (7, Some(account)),
+        RowOutcome::Applied => (0, None),
+        RowOutcome::Invalid => (1, None),
+        RowOutcome::UnknownAccount => (2, None),
+        RowOutcome::NotOwner => (3, None),
+        RowOutcome::InsufficientFunds => (4, None),
+        RowOutcome::LinkedFailed => (5, None),
+        RowOutcome::QuotaExceeded => (6, None),
+        RowOutcome::Opened(account) => (7, Some(account)),
     };
-    let flags = match operation {
-        Operation::Transfer(Transfer { linked: false, .. }) => 0,
-        Operation::Transfer(_) => LINKED,
+    let kind = match operation {
+        Operation::Transfer(_) => TRANSFER,
         Operation::OpenAccount => OPEN_ACCOUNT,
+        Operation::DelegatedTransfer { .. } => DELEGATED_TRANSFER,
+        Operation::CreateGrant { .. } => CREATE_GRANT,
+        Operation::EndGrant(_) => END_GRANT,
     };
-    output.push(flags | code);
+    output.push(kind | if operation.is_linked() { LINKED } else { 0 } | code);
     if let Some(account) = opened_account {
         put_varint(output, account.0);
     }
-    if let Operation::Transfer(transfer) = operation {
-        put_varint(output, transfer.from.0);
-        put_varint(output, transfer.to.0);
-        put_varint(output, transfer.amount.0);
-        put_varint(output, transfer.reference.wrapping_sub(*reference) as i64);
-        *reference = transfer.reference;
+    match operation {
+        Operation::Transfer(transfer) => encode_transfer(output, transfer, reference),
+        Operation::OpenAccount => {}
+        Operation::DelegatedTransfer { transfer, grant_id } => {
+            encode_transfer(output, transfer, reference);
+            append_encoding(output, grant_id);
+        }
+        Operation::CreateGrant { terms, reference } => append_encoding(output, &(terms, reference)),
+        Operation::EndGrant(grant_id) => append_encoding(output, grant_id),
     }
 }
 
-fn decode_operation(input: &mut &[u8], reference: &mut u64) -> Option<(Operation, Outcome)> {
+#[inline]
+fn encode_transfer(output: &mut Vec<u8>, transfer: &Transfer, reference: &mut u64) {
+    put_varint(output, transfer.from.0);
+    put_varint(output, transfer.to.0);
+    put_varint(output, transfer.amount.0);
+    put_varint(output, transfer.reference.wrapping_sub(*reference) as i64);
+    *reference = transfer.reference;
+}
+
+fn decode_operation(input: &mut &[u8], reference: &mut u64) -> Option<(Operation, RowOutcome)> {
     let tag = *input.split_off_first()?;
-    let outcome = match tag & !(LINKED | OPEN_ACCOUNT) {
-        0 => Outcome::Applied,
-        1 => Outcome::Invalid,
-        2 => Outcome::UnknownAccount,
-        3 => Outcome::NotOwner,
-        4 => Outcome::InsufficientFunds,
-        5 => Outcome::LinkedFailed,
-        6 => Outcome::QuotaExceeded,
-        7 => Outcome::Opened(AccountId(take_varint(input)?)),
+    let outcome = match tag & OUTCOME_MASK {
+        0 => RowOutcome::Applied,
+        1 => RowOutcome::Invalid,
+        2 => RowOutcome::UnknownAccount,
+        3 => RowOutcome::NotOwner,
+        4 => RowOutcome::InsufficientFunds,
+        5 => RowOutcome::LinkedFailed,
+        6 => RowOutcome::QuotaExceeded,
+        7 => RowOutcome::Opened(AccountId(take_varint(input)?)),
         _ => return None,
     };
-    if tag & OPEN_ACCOUNT != 0 {
-        return Some((Operation::OpenAccount, outcome));
-    }
+    let linked = tag & LINKED != 0;
+    let operation = match tag & !(LINKED | OUTCOME_MASK) {
+        TRANSFER => Operation::Transfer(decode_transfer(input, linked, reference)?),
+        OPEN_ACCOUNT => Operation::OpenAccount,
+        DELEGATED_TRANSFER => Operation::DelegatedTransfer {
+            transfer: decode_transfer(input, linked, reference)?,
+            grant_id: GrantId::deserialize(input).ok()?,
+        },
+        CREATE_GRANT => {
+            let (terms, reference) = <(GrantTerms, u64)>::deserialize(input).ok()?;
+            Operation::CreateGrant { terms, reference }
+        }
+        END_GRANT => Operation::EndGrant(GrantId::deserialize(input).ok()?),
+        _ => return None,
+    };
+    Some((operation, outcome))
+}
+
+#[inline]
+fn decode_transfer(input: &mut &[u8], linked: bool, reference: &mut u64) -> Option<Transfer> {
     let (from, to) = (AccountId(take_varint(input)?), AccountId(take_varint(input)?));
     let amount = Amount(take_varint(input)?);
     *reference = reference.wrapping_add_signed(take_varint(input)?);
-    let transfer = Transfer { from, to, amount, reference: *reference, linked: tag & LINKED != 0 };
-    Some((Operation::Transfer(transfer), outcome))
+    Some(Transfer { from, to, amount, reference: *reference, linked })
 }
 
 #[cfg(test)]

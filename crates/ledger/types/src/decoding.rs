@@ -1,14 +1,14 @@
 //! Borsh decoders that apply a protocol limit before they allocate.
 //!
 //! Borsh alone bounds a vector by the length of its input. An operation can take 1 byte there and
-//! 32 in memory, so one peer message of 4 MiB would decode to 128 MiB.
+//! 48 in memory, so one peer message of 4 MiB would decode to 192 MiB.
 
 use std::io::{Error, ErrorKind, Read, Result};
 
 use borsh::BorshDeserialize;
 
 use crate::limits::{MAX_BATCH_OPERATIONS, MAX_REQUEST_CALLS, MAX_REQUEST_OPERATIONS};
-use crate::{CallHeader, Operation, Outcome, SignedRequest, TextReference};
+use crate::{CallHeader, Operation, RowOutcome, SignedRequest, TextReference};
 
 /// Decodes requests that together hold at most `MAX_BATCH_OPERATIONS` operations.
 pub fn deserialize_requests(reader: &mut impl Read) -> Result<Vec<SignedRequest>> {
@@ -36,7 +36,7 @@ pub(crate) fn deserialize_operations(reader: &mut impl Read) -> Result<Vec<Opera
     read_vector(reader, "operation count", MAX_REQUEST_OPERATIONS)
 }
 
-pub(crate) fn deserialize_outcomes(reader: &mut impl Read) -> Result<Vec<Outcome>> {
+pub(crate) fn deserialize_outcomes(reader: &mut impl Read) -> Result<Vec<RowOutcome>> {
     read_vector(reader, "outcome count", MAX_BATCH_OPERATIONS)
 }
 

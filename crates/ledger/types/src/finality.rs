@@ -7,8 +7,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
     Batch, BatchId, Certifiable, Certificate, Committee, Digest, Epoch, Height, HistoryEntry,
-    LaneCommitment, LaneState, LedgerId, MemberIndex, Outcome, Round, Signable, Signed, StateRoot,
-    Transition, Verified,
+    LaneCommitment, LaneState, LedgerId, MemberIndex, Outcome, Round, RowOutcome, Signable, Signed,
+    StateRoot, TaggedField, TaggedList, Transition, Verified,
 };
 
 /// Set in the encoded height of a version 2 header.
@@ -17,6 +17,8 @@ const VERSION_2_MARKER: u64 = 1 << 63;
 const HISTORY_MARKER: u64 = 1 << 62;
 /// Set in the encoded height if `epoch` and `is_seal` follow, which is unless both are zero.
 const EPOCH_MARKER: u64 = 1 << 61;
+/// Set in the encoded height if a list of [`HeaderField`]s ends the header.
+const HEADER_FIELDS_MARKER: u64 = 1 << 60;
 
 /// A prover's whole statement about one batch.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -25,7 +27,7 @@ pub struct BatchProof {
     pub batch_digest: Digest,
     pub transition: Transition,
     #[borsh(deserialize_with = "crate::deserialize_outcomes")]
-    pub outcomes: Vec<Outcome>,
+    pub outcomes: Vec<RowOutcome>,
     pub stark: Vec<u8>,
 }
 
@@ -52,6 +54,27 @@ pub struct FinalityHeader {
     pub epoch: Epoch,
     /// Whether the batch is a seal, so that this height is the epoch's last.
     pub is_seal: bool,
+    /// The root of the grant table after this height. `None` while that is empty.
+    pub grant_root: Option<Digest>,
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+enum HeaderField {
+    GrantRoot(Digest),
+}
+
+impl TaggedField for HeaderField {
+    fn get_tag(&self) -> u8 {
+        match self {
+            Self::GrantRoot(_) => 0,
+        }
+    }
+
+    fn get_rules_version(&self) -> u16 {
+        match self {
+            Self::GrantRoot(_) => 2,
+        }
+    }
 }
 
 pub type FinalityCertificate = Certificate<FinalityHeader>;
@@ -61,9 +84,9 @@ pub type FinalityCertificate = Certificate<FinalityHeader>;
 pub struct FinalizedBatch {
     pub certificate: FinalityCertificate,
     pub batch: Arc<Batch>,
-    /// One outcome per operation, in execution order.
+    /// The proved outcome of each row, in execution order.
     #[borsh(deserialize_with = "crate::deserialize_outcomes")]
-    pub outcomes: Vec<Outcome>,
+    pub outcomes: Vec<RowOutcome>,
     /// The state of the previous height, if the header is a checkpoint.
     pub checkpoint: Option<Arc<LaneState>>,
     /// Opens the header's history root, if it has one.
@@ -77,20 +100,25 @@ impl BorshSerialize for FinalityHeader {
             Some((self.epoch, self.is_seal)).filter(|part| *part != Default::default());
         let marker = marker | epoch_part.map_or(0, |_| EPOCH_MARKER);
         let marker = marker | self.history_root.map_or(0, |_| HISTORY_MARKER);
+        let fields: TaggedList<_> =
+            self.grant_root.map(HeaderField::GrantRoot).into_iter().collect();
+        let marker = marker | if fields.is_empty() { 0 } else { HEADER_FIELDS_MARKER };
         (self.height.0 | marker, self.parent, self.batch_id, self.round).serialize(writer)?;
         (self.batch_digest, self.timestamp_ms).serialize(writer)?;
         (self.state_root, self.receipt_root).serialize(writer)?;
         self.lanes.iter().try_for_each(|lanes| lanes.serialize(writer))?;
         self.history_root.iter().try_for_each(|root| root.serialize(writer))?;
-        epoch_part.iter().try_for_each(|part| part.serialize(writer))
+        epoch_part.iter().try_for_each(|part| part.serialize(writer))?;
+        fields.serialize(writer)
     }
 }
 
 impl BorshDeserialize for FinalityHeader {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         let height = u64::deserialize_reader(reader)?;
+        let markers = VERSION_2_MARKER | HISTORY_MARKER | EPOCH_MARKER | HEADER_FIELDS_MARKER;
         let mut header = Self {
-            height: Height(height & !(VERSION_2_MARKER | HISTORY_MARKER | EPOCH_MARKER)),
+            height: Height(height & !markers),
             parent: Digest::deserialize_reader(reader)?,
             batch_id: BatchId::deserialize_reader(reader)?,
             round: Round::deserialize_reader(reader)?,
@@ -108,6 +136,7 @@ impl BorshDeserialize for FinalityHeader {
             },
             epoch: Epoch(0),
             is_seal: false,
+            grant_root: None,
         };
         if height & EPOCH_MARKER != 0 {
             (header.epoch, header.is_seal) = BorshDeserialize::deserialize_reader(reader)?;
@@ -115,6 +144,8 @@ impl BorshDeserialize for FinalityHeader {
                 return Err(io::Error::new(io::ErrorKind::InvalidData, "a header marks epoch 0"));
             }
         }
+        let fields = TaggedList::read_if_marked(reader, height & HEADER_FIELDS_MARKER != 0)?;
+        header.grant_root = fields.iter().map(|&HeaderField::GrantRoot(root)| root).next();
         Ok(header)
     }
 }
@@ -152,6 +183,7 @@ impl FinalityHeader {
             epoch: Epoch(0),
             is_seal: false,
             history_root: None,
+            grant_root: None,
         }
     }
 
@@ -172,10 +204,16 @@ impl FinalizedBatch {
         &self.certificate.statement
     }
 
+    /// The outcome of each operation, as its receipt has it.
+    pub fn derive_outcomes(&self) -> Vec<Outcome> {
+        self.batch.derive_outcomes(&self.outcomes)
+    }
+
     /// The indexes of the request and of its call that hold the operation at `index`, if `member`
     /// signed it.
     pub fn find_call(&self, member: MemberIndex, index: u32) -> Option<(usize, usize)> {
-        let requests = self.batch.iterate_executed(&self.outcomes).enumerate();
+        let outcomes = self.derive_outcomes();
+        let requests = self.batch.iterate_executed(&outcomes).enumerate();
         let (request_index, executed) =
             requests.take_while(|entry| entry.1.first_index <= index).last()?;
         let offset = (index - executed.first_index) as usize;

@@ -49,15 +49,19 @@ pub const MAX_REQUEST_OPERATIONS: usize = 1024;
 pub const MAX_REQUEST_CALLS: usize = 1024;
 pub const MAX_ANNOTATION_BYTES: usize = 32;
 pub const MAX_BATCH_OPERATIONS: usize = 16_384;
+/// Bound on the live grants that one member has given.
+pub const MAX_MEMBER_GRANTS: usize = 256;
+/// A grant expires at most this long after the batch that creates or renews it.
+pub const MAX_GRANT_LIFETIME_MS: u64 = 400 * 24 * 3_600_000;
 /// A request expires at most this long after the timestamp of the batch that includes it.
 pub const MAX_EXPIRY_MS: u64 = 120_000;
 /// A validator does not vote for a timestamp further ahead of its own clock.
 pub const MAX_CLOCK_DRIFT_MS: u64 = 2_000;
 /// Bound on the bytes of a batch proof, checked before any other work on it.
 pub const MAX_PROOF_BYTES: usize = 1 << 20;
-/// Bound on the encoding of a signed request: the envelope, and 1,024 transfers of 26 bytes, each
-/// with a call of 55 bytes and a text reference of 146.
-pub const MAX_REQUEST_BYTES: usize = 228 << 10;
+/// Bound on the encoding of a signed request: the envelope, and 1,024 delegated transfers of 42 bytes,
+/// each with a call of 55 bytes and a text reference of 146.
+pub const MAX_REQUEST_BYTES: usize = 244 << 10;
 /// Bound on the encodings of a batch's request extensions, so that it fits in a peer message.
 pub const MAX_BATCH_EXTENSION_BYTES: usize = 768 << 10;
 /// Bound on the UTF-8 encoding of a text reference.

@@ -91,6 +91,11 @@ impl MemberRegistry {
         self.timeline_id == other.timeline_id && self.has_same_key(other, member)
     }
 
+    /// Whether `member` is frozen, or its transfer key revoked.
+    pub fn is_suspended(&self, member: MemberIndex) -> bool {
+        self.scheme.get_request_key(member).is_none()
+    }
+
     pub fn has_same_key(&self, other: &Self, member: MemberIndex) -> bool {
         self.scheme.get_request_key(member) == other.scheme.get_request_key(member)
     }

@@ -3,7 +3,9 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::{AccountId, Amount, GenesisRoot, Height, MemberIndex, StateRoot};
+use crate::{
+    AccountId, Amount, Denial, GenesisRoot, GrantId, GrantTerms, Height, MemberIndex, StateRoot,
+};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Account {
@@ -28,16 +30,23 @@ pub enum Operation {
     Transfer(Transfer),
     /// Gives the signer the next account id, with balance zero.
     OpenAccount,
+    /// The grantee debits `transfer.from`, which the grant's owner owns.
+    DelegatedTransfer {
+        transfer: Transfer,
+        grant_id: GrantId,
+    },
+    /// Creates a grant of the signer, or renews the one that it has given the same grantee.
+    CreateGrant {
+        terms: GrantTerms,
+        /// As for a transfer.
+        reference: u64,
+    },
+    /// It applies also if an earlier debit of its call has failed.
+    EndGrant(GrantId),
 }
 
-/// An operation with the member that signed it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct MemberOperation {
-    pub member: MemberIndex,
-    pub operation: Operation,
-}
-
-/// The proved result of an operation. A transfer gets the first rejection that applies.
+/// The result of an operation in receipts, lanes and feeds: the proved outcome of its row, or the
+/// verdict of the grant rules. A transfer gets the first rejection that applies.
 #[derive(
     Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
 )]
@@ -53,6 +62,11 @@ pub enum Outcome {
     LinkedFailed,
     Opened(AccountId),
     QuotaExceeded,
+    /// The grant was created or renewed.
+    Granted(GrantId),
+    Ended(GrantId),
+    #[serde(untagged)]
+    Denied(Denial),
 }
 
 /// A batch proof shows that the batch's operations, executed in order on `previous_root`, have
@@ -65,39 +79,77 @@ pub struct Transition {
     pub new_root: StateRoot,
 }
 
-impl Operation {
-    /// Gives a request an operation without an effect. No ledger has its account, and its outcome is
-    /// always `Invalid`.
-    pub const PLACEHOLDER: Self = Self::Transfer(Transfer {
+impl Transfer {
+    /// No ledger has its account, and its outcome is always `Invalid`.
+    pub const PLACEHOLDER: Self = Self {
         from: AccountId(u32::MAX),
         to: AccountId(u32::MAX),
         amount: Amount(0),
         reference: 0,
         linked: false,
-    });
+    };
+}
+
+impl Operation {
+    /// Gives a request an operation without an effect.
+    pub const PLACEHOLDER: Self = Self::Transfer(Transfer::PLACEHOLDER);
+
+    /// A transfer of the signer, or else under `grant_id`.
+    pub fn from_debit(transfer: Transfer, grant_id: Option<GrantId>) -> Self {
+        grant_id.map_or(Self::Transfer(transfer), |grant_id| Self::DelegatedTransfer {
+            transfer,
+            grant_id,
+        })
+    }
 
     pub fn is_placeholder(&self) -> bool {
         *self == Self::PLACEHOLDER
     }
 
-    pub fn as_transfer(&self) -> Option<&Transfer> {
+    /// The credits that the operation moves if it applies, from the signer's account or another's.
+    /// `None` only for an operation that changes no balance.
+    pub fn get_debit(&self) -> Option<&Transfer> {
         match self {
-            Self::Transfer(transfer) => Some(transfer),
-            Self::OpenAccount => None,
+            Self::Transfer(transfer) | Self::DelegatedTransfer { transfer, .. } => Some(transfer),
+            Self::OpenAccount | Self::CreateGrant { .. } | Self::EndGrant(_) => None,
         }
     }
 
-    /// The change of each balance that the operation makes if its outcome is `outcome`.
-    pub fn list_balance_changes(&self, outcome: Outcome) -> impl Iterator<Item = (AccountId, i64)> {
-        let changes = match *self {
-            Self::Transfer(Transfer { from, to, amount, .. }) => {
-                // An applied amount is at most the supply, which is below 2^63.
-                let amount = amount.0 as i64;
-                outcome.is_payment().then_some([(from, amount.wrapping_neg()), (to, amount)])
-            }
-            Self::OpenAccount => None,
-        };
-        changes.into_iter().flatten()
+    /// The existing grant that the operation names.
+    pub fn get_grant_id(&self) -> Option<GrantId> {
+        match *self {
+            Self::DelegatedTransfer { grant_id, .. } | Self::EndGrant(grant_id) => Some(grant_id),
+            Self::Transfer(_) | Self::OpenAccount | Self::CreateGrant { .. } => None,
+        }
+    }
+
+    /// Whether the operation and the next apply together or not at all.
+    pub fn is_linked(&self) -> bool {
+        self.get_debit().is_some_and(|transfer| transfer.linked)
+    }
+
+    /// `None` if the operation cannot have a reference.
+    pub fn get_numeric_reference(&self) -> Option<u64> {
+        { *self }.get_reference_mut().copied()
+    }
+
+    pub(crate) fn get_reference_mut(&mut self) -> Option<&mut u64> {
+        match self {
+            Self::Transfer(Transfer { reference, .. })
+            | Self::DelegatedTransfer { transfer: Transfer { reference, .. }, .. }
+            | Self::CreateGrant { reference, .. } => Some(reference),
+            Self::OpenAccount | Self::EndGrant(_) => None,
+        }
+    }
+
+    /// What the operation and its verdict add to a batch, beyond the bytes of a denied transfer.
+    pub(crate) fn count_extension_bytes(&self) -> usize {
+        const VERDICT_BYTES: usize = 36;
+        match self {
+            Self::Transfer(_) | Self::OpenAccount => 0,
+            Self::DelegatedTransfer { .. } => size_of::<GrantId>(),
+            Self::CreateGrant { .. } | Self::EndGrant(_) => VERDICT_BYTES,
+        }
     }
 }
 
@@ -112,20 +164,29 @@ impl Outcome {
             | Self::InsufficientFunds
             | Self::LinkedFailed
             | Self::Opened(_)
-            | Self::QuotaExceeded => false,
+            | Self::QuotaExceeded
+            | Self::Granted(_)
+            | Self::Ended(_)
+            | Self::Denied(_) => false,
         }
     }
 
-    /// The name in CSV and JSON output. An opened account is `applied`.
+    /// The grant that the operation created, renewed or ended.
+    pub fn get_grant_id(self) -> Option<GrantId> {
+        if let Self::Granted(id) | Self::Ended(id) = self { Some(id) } else { None }
+    }
+
+    /// The name in CSV and JSON output. Every success is `applied`.
     pub fn as_str(self) -> &'static str {
         match self {
-            Self::Applied | Self::Opened(_) => "applied",
+            Self::Applied | Self::Opened(_) | Self::Granted(_) | Self::Ended(_) => "applied",
             Self::Invalid => "invalid",
             Self::UnknownAccount => "unknown_account",
             Self::NotOwner => "not_owner",
             Self::InsufficientFunds => "insufficient_funds",
             Self::LinkedFailed => "linked_failed",
             Self::QuotaExceeded => "quota_exceeded",
+            Self::Denied(denial) => denial.as_str(),
         }
     }
 }

@@ -10,7 +10,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use crate::merkle::{MerklePath, MerkleTree, compute_roots};
 use crate::{
     Batch, Call, CallView, Digest, ExecutedRequest, FinalityHeader, GenesisRoot, Height, Lane,
-    Outcome, Request, RequestKey, Salt, Signable, compute_signing_digests,
+    Outcome, Request, RequestKey, RowOutcome, Salt, Signable, compute_signing_digests,
 };
 
 const REQUEST_LEAF_DOMAIN: &str = "receipt";
@@ -162,11 +162,12 @@ impl ReceiptLeaf {
 
 impl ReceiptTree {
     /// Returns `None` unless there is exactly one outcome per operation.
-    pub fn new(genesis_root: GenesisRoot, batch: &Batch, outcomes: &[Outcome]) -> Option<Self> {
+    pub fn new(genesis_root: GenesisRoot, batch: &Batch, outcomes: &[RowOutcome]) -> Option<Self> {
         if outcomes.len() != batch.count_operations() {
             return None;
         }
-        let executed: Vec<_> = batch.iterate_executed(outcomes).collect();
+        let outcomes = batch.derive_outcomes(outcomes);
+        let executed: Vec<_> = batch.iterate_executed(&outcomes).collect();
         let request_digests = compute_signing_digests(&batch.requests, genesis_root);
         let leaves =
             zip(&executed, &request_digests).map(|(executed, &request_digest)| ReceiptLeaf {
@@ -191,7 +192,7 @@ impl ReceiptTree {
             });
         }
         let tree = MerkleTree::new(compute_roots(children, &child_counts));
-        Some(Self { requests, outcomes: outcomes.to_vec(), tree })
+        Some(Self { requests, outcomes, tree })
     }
 
     pub fn root(&self) -> Digest {

@@ -9,8 +9,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use crate::limits::KEY_WINDOW_MS;
 use crate::{
     AccountOwners, BatchKeys, ChainBatch, Epoch, FinalityCertificate, FinalityHeader,
-    FinalizedBatch, Outcome, QuorumCertificate, RequestKey, Round, SignedProof, SignerSet,
-    TermCertificate, TimeoutCertificate,
+    FinalizedBatch, GrantTable, QuorumCertificate, RequestKey, Round, RowOutcome, SignedProof,
+    SignerSet, TermCertificate, TimeoutCertificate,
 };
 
 /// Stands where formats 1 and 2 end with `is_recovering`, and precedes the fields of format 3.
@@ -60,7 +60,7 @@ pub enum Record {
     /// A batch that a vote promises. Needed until its height is finalized.
     Batch(Arc<ChainBatch>),
     /// A header that the validator is about to sign. Needed until its height is finalized.
-    Proved { header: FinalityHeader, outcomes: Vec<Outcome> },
+    Proved { header: FinalityHeader, outcomes: Vec<RowOutcome> },
     /// The next height of the history, with the verified proof of its batch.
     Finalized { batch: Arc<FinalizedBatch>, proof: Arc<SignedProof> },
 }
@@ -85,6 +85,8 @@ pub struct RecoveredState {
     pub lane_batches: VecDeque<Arc<FinalizedBatch>>,
     /// The owners of all accounts that exist at the last finalized height.
     pub owners: AccountOwners,
+    /// The grants that are live after the last finalized height.
+    pub grants: GrantTable,
 }
 
 impl SafetyRecord {

@@ -11,7 +11,7 @@ use crate::limits::{
 use crate::{
     Digest, Ed25519Signature, GenesisRoot, KeyDigest, MemberIndex, MemberOperation, MemberRegistry,
     Operation, RequestExtension, RulesError, SigningDomain, TaggedField, TaggedList, TimelineId,
-    Transfer, TransferKey, Verified, deserialize_operations,
+    TransferKey, Verified, deserialize_operations,
 };
 
 /// Set in the encoded member index if an extension follows the operations.
@@ -101,6 +101,8 @@ pub enum RequestError {
          with the numeric reference 0"
     )]
     TextReference(usize),
+    #[error("operation {0} names its signer as the grantee")]
+    OwnGrant(usize),
     #[error("member {0} does not exist")]
     UnknownMember(MemberIndex),
     #[error(
@@ -169,9 +171,9 @@ impl Request {
         self
     }
 
+    /// The rows, as if the grant rules denied none. See [`Batch::collect_operations`](crate::Batch::collect_operations).
     pub fn iterate_operations(&self) -> impl Iterator<Item = MemberOperation> {
-        let member = self.key.member;
-        self.operations.iter().map(move |&operation| MemberOperation { member, operation })
+        self.operations.iter().map(|operation| operation.create_row(self.key.member))
     }
 
     /// The digest that the member signs. It is the same in every epoch.
@@ -198,10 +200,16 @@ impl Request {
             return Err(RequestError::UnknownMember(self.key.member));
         }
         for (index, operation) in self.operations.iter().enumerate() {
-            if matches!(operation, Operation::Transfer(Transfer { linked: true, .. }))
-                && !matches!(self.operations.get(index + 1), Some(Operation::Transfer(_)))
+            if operation.is_linked()
+                && self.operations.get(index + 1).and_then(Operation::get_debit).is_none()
             {
                 return Err(RequestError::DanglingLink(index));
+            } else if let Operation::CreateGrant { terms, .. } = operation {
+                if terms.grantee == self.key.member {
+                    return Err(RequestError::OwnGrant(index));
+                } else if terms.grantee.as_usize() >= members.member_count() {
+                    return Err(RequestError::UnknownMember(terms.grantee));
+                }
             }
         }
         self.extension.iter().try_for_each(|extension| extension.check_form(&self.operations))

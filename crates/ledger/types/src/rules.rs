@@ -76,6 +76,7 @@ impl Operation {
     pub fn get_rules_version(&self) -> u16 {
         match self {
             Self::Transfer(_) | Self::OpenAccount => 1,
+            Self::DelegatedTransfer { .. } | Self::CreateGrant { .. } | Self::EndGrant(_) => 2,
         }
     }
 }

@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{Batch, Digest, MemberOperation, Outcome, QuotaChange, Transition};
+use crate::{Batch, Digest, MemberOperation, QuotaChange, RowOutcome, Transition};
 
 /// What a batch applies to the state, in this order.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -22,7 +22,7 @@ pub struct BatchStatement<'a> {
     pub member_count: usize,
     pub quota_changes: &'a [QuotaChange],
     pub operations: &'a [MemberOperation],
-    pub outcomes: &'a [Outcome],
+    pub outcomes: &'a [RowOutcome],
 }
 
 /// The public values of a [`BatchStatement`], which the history accumulator holds at its height.
@@ -59,7 +59,7 @@ impl BatchInput {
         &'a self,
         previous_member_count: usize,
         transition: Transition,
-        outcomes: &'a [Outcome],
+        outcomes: &'a [RowOutcome],
     ) -> BatchStatement<'a> {
         let Self { new_member_count, quota_changes, operations } = self;
         let member_count = previous_member_count + new_member_count;

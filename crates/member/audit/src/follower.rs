@@ -162,6 +162,7 @@ mod tests {
                 lanes: None,
                 epoch: Default::default(),
                 is_seal: false,
+                grant_root: None,
                 history_root: None,
             };
             parent = header.compute_digest();

@@ -11,8 +11,8 @@ use silverbrook_state::State;
 use silverbrook_types::limits::KEY_WINDOW_MS;
 use silverbrook_types::{
     AccountOwners, BatchError, BatchKeys, Digest, EpochHistory, FinalityHeader, FinalizedBatch,
-    GenesisRoot, HeaderVersion, Height, HistoryEntry, Lane, LaneError, LaneState, LaneTable,
-    Outcome, ProvedBatch, RequestKey, StateRoot, Transition,
+    GenesisRoot, GrantRootError, GrantTable, HeaderVersion, Height, HistoryEntry, Lane, LaneError,
+    LaneState, LaneTable, ProvedBatch, RequestKey, RowOutcome, StateRoot, Transition,
 };
 
 /// Takes consecutive batches whose certificates, batch digests and receipt roots are verified.
@@ -27,6 +27,8 @@ pub struct HistoryVerifier {
     lane_windows: [KeyWindow; 2],
     /// `None` unless a [`RuleViolation::UncheckedKey`] is only counted.
     unchecked_key_count: Option<u64>,
+    /// Known from genesis, or from the first height whose table is empty.
+    grants: Option<GrantTable>,
     replay: Option<Replay>,
 }
 
@@ -65,9 +67,11 @@ pub enum RuleViolation {
     #[error(transparent)]
     Lanes(#[from] LaneError),
     #[error(transparent)]
+    Grants(#[from] GrantRootError),
+    #[error(transparent)]
     Execution(#[from] ExecutionError),
     #[error("operation {index} has the outcome {certified:?}, but the rules give {replayed:?}")]
-    Outcome { index: usize, certified: Outcome, replayed: Outcome },
+    Outcome { index: usize, certified: RowOutcome, replayed: RowOutcome },
     #[error("its state root is {certified}, but its operations give {replayed}")]
     StateRoot { certified: StateRoot, replayed: StateRoot },
     #[error("its history root is not that of the replayed batches")]
@@ -89,7 +93,7 @@ impl HistoryVerifier {
     }
 
     /// Checks the requests from any height, but no outcome, no state root and no repetition of a
-    /// request from below that height.
+    /// request from below that height. It checks grants only from a height at which there is none.
     pub fn without_replay(epochs: EpochHistory) -> Self {
         Self {
             epochs,
@@ -99,6 +103,7 @@ impl HistoryVerifier {
             key_window: KeyWindow::default(),
             lane_windows: Default::default(),
             unchecked_key_count: None,
+            grants: None,
             replay: None,
         }
     }
@@ -144,7 +149,22 @@ impl HistoryVerifier {
         );
         request_result?;
         self.check_idempotency_keys(finalized)?;
+        self.check_grants(finalized)?;
         replay_result
+    }
+
+    fn check_grants(&mut self, finalized: &FinalizedBatch) -> Result<(), RuleViolation> {
+        let (header, batch) = (finalized.header(), &finalized.batch);
+        if header.height == Height(1) || self.parent.is_some_and(|it| it.grant_root.is_none()) {
+            self.grants = Some(GrantTable::default());
+        }
+        let Some(grants) = &mut self.grants else { return Ok(()) };
+        let members = &self.epochs.get_epoch_at(header.height).members;
+        if !grants.has_valid_decisions(members, header.timestamp_ms, batch) {
+            return Err(BatchError::Verdicts.into());
+        }
+        *grants = grants.apply_batch(header.timestamp_ms, batch);
+        Ok(grants.check_root(header)?)
     }
 
     fn check_idempotency_keys(&mut self, finalized: &FinalizedBatch) -> Result<(), RuleViolation> {
@@ -238,6 +258,7 @@ impl Replay {
             state_root: header.state_root,
             receipt_root: header.receipt_root,
             history_root: header.history_root,
+            grant_root: header.grant_root,
         };
         self.lanes = self.lanes.derive_next(version, proved, &mut self.owners)?;
         if self.lanes.header != *header {

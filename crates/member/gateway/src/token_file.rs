@@ -126,8 +126,11 @@ impl Permissions {
 
     pub(crate) fn check_debits(&self, operations: &[Operation]) -> Result<(), Violation> {
         let is_allowed = operations.iter().all(|operation| match operation {
-            Operation::Transfer(transfer) => self.has_account(transfer.from),
-            Operation::OpenAccount => self.accounts.is_none(),
+            Operation::Transfer(transfer) | Operation::DelegatedTransfer { transfer, .. } => {
+                self.has_account(transfer.from)
+            }
+            Operation::CreateGrant { terms, .. } => self.has_account(terms.account),
+            Operation::OpenAccount | Operation::EndGrant(_) => self.accounts.is_none(),
         });
         is_allowed.then_some(()).ok_or(Violation::Account)
     }

@@ -211,7 +211,7 @@ pub(crate) fn has_reference(call: &PaymentFile) -> bool {
 /// `None` unless the call consists of transfers.
 pub(crate) fn convert_to_file(call: &Call, key: &IdempotencyKey) -> Option<PaymentFile> {
     let rows = call.operations.iter().enumerate().map(|(index, operation)| {
-        let (transfer, reference) = (*operation.as_transfer()?, call.get_reference(index)?);
+        let (transfer, reference) = (*operation.get_debit()?, call.get_reference(index)?);
         Some(PaymentRow { line_number: index + 1, transfer, reference, id: None })
     });
     let mut file = PaymentFile::new(rows.collect::<Option<_>>()?, None).ok()?;

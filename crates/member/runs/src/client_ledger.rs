@@ -215,6 +215,7 @@ fn convert_record(record: TransferRecord) -> Option<LaneLink<FeedTransfer>> {
         text_reference: None,
         outcome: Some(Outcome::Applied).filter(|outcome| outcome.as_str() == record.status)?,
         payee: None,
+        grant: None,
     };
     Some(LaneLink {
         height: record.height,

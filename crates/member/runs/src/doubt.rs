@@ -67,7 +67,7 @@ pub(crate) struct DoubtBuilder<'a> {
 impl Doubt {
     /// An equal command was applied as `earlier`, under the generated `key`, and may have been interrupted.
     pub fn from_unreported_call(earlier: &SavedCall, call: &Call, key: Option<[u8; 16]>) -> Self {
-        let transfers = call.operations.iter().filter_map(Operation::as_transfer);
+        let transfers = call.operations.iter().filter_map(Operation::get_debit);
         let amount: u128 = transfers.map(|transfer| u128::from(transfer.amount.0)).sum();
         let cause = format!(
             "an equal command was applied on {} at height {}, with an amount of {amount}. It was \

@@ -5,7 +5,8 @@ use std::collections::HashMap;
 use silverbrook_table::{Row, Schema, parse_table_with_titles};
 use silverbrook_types::limits::MAX_REQUEST_OPERATIONS;
 use silverbrook_types::{
-    AccountId, Amount, Height, KeyDigest, Outcome, Reference, Transfer, format_cell, parse_cell,
+    AccountId, Amount, Denial, Height, KeyDigest, Outcome, Reference, Transfer, format_cell,
+    parse_cell,
 };
 
 use crate::fingerprint::Fingerprint;
@@ -245,7 +246,18 @@ pub fn explain_rejection(
         Outcome::NotOwner => format!("account {from} belongs to another member"),
         Outcome::InsufficientFunds => format!("account {from} holds less than {amount}"),
         Outcome::LinkedFailed => "another transfer of its linked group is rejected".to_owned(),
-        Outcome::Applied | Outcome::Opened(_) | Outcome::QuotaExceeded => return None,
+        Outcome::Denied(Denial::AccountLocked) => format!("account {from} is locked by a grant"),
+        Outcome::Denied(Denial::NoGrant) => {
+            format!("the signer has no live grant with this id on account {from}")
+        }
+        Outcome::Applied
+        | Outcome::Opened(_)
+        | Outcome::QuotaExceeded
+        | Outcome::Granted(_)
+        | Outcome::Ended(_)
+        | Outcome::Denied(
+            Denial::GrantExists | Denial::GrantLimitExceeded | Denial::InvalidExpiry,
+        ) => return None,
     })
 }
 

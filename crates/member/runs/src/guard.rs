@@ -129,7 +129,7 @@ pub(crate) fn create_call_guard(
 ) -> CallGuard {
     let stripes = call.operations.iter().enumerate().map(|(index, operation)| {
         let reference: Reference = call.get_reference(index).unwrap_or_default();
-        let Fingerprint(bits) = operation.as_transfer().map_or(Fingerprint(0), |transfer| {
+        let Fingerprint(bits) = operation.get_debit().map_or(Fingerprint(0), |transfer| {
             Fingerprint::from_reference(transfer, &reference)
                 .unwrap_or_else(|| Fingerprint::from_amount(transfer))
         });

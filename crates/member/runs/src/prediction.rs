@@ -10,7 +10,7 @@ use silverbrook_executor::compute_outcomes;
 use silverbrook_state::State;
 use silverbrook_types::limits::{MAX_BATCH_OPERATIONS, MAX_MEMBERS, MAX_REQUEST_OPERATIONS};
 use silverbrook_types::{
-    Account, AccountId, Height, MemberIndex, MemberOperation, Operation, Outcome, Transfer,
+    Account, AccountId, Height, MemberIndex, MemberOperation, Outcome, RowOperation, Transfer,
 };
 
 use crate::client_ledger::read_accounts;
@@ -97,13 +97,13 @@ fn execute_transfers(
     let (mut outcomes, mut batch) = (Vec::new(), Vec::new());
     for &transfer in transfers {
         let (from, to) = (new_ids[&transfer.from], new_ids[&transfer.to]);
-        let operation = Operation::Transfer(Transfer { from, to, ..transfer });
+        let operation = RowOperation::Transfer(Transfer { from, to, ..transfer });
         batch.push(MemberOperation { member, operation });
         let is_full = batch.len() + MAX_REQUEST_OPERATIONS > MAX_BATCH_OPERATIONS;
         if (is_full && !transfer.linked) || outcomes.len() + batch.len() == transfers.len() {
             let batch_outcomes = compute_outcomes(&state, &batch)?;
             state.apply_outcomes(&batch, &batch_outcomes)?;
-            outcomes.extend(batch_outcomes);
+            outcomes.extend(batch_outcomes.into_iter().map(Outcome::from));
             batch.clear();
         }
     }

@@ -250,7 +250,7 @@ impl Submission {
 
 /// Saturates at the largest amount.
 pub fn sum_amounts<'a>(operations: impl IntoIterator<Item = &'a Operation>) -> Amount {
-    let transfers = operations.into_iter().filter_map(|operation| operation.as_transfer());
+    let transfers = operations.into_iter().filter_map(|operation| operation.get_debit());
     Amount(transfers.fold(0, |sum: u64, transfer| sum.saturating_add(transfer.amount.0)))
 }
 

@@ -10,7 +10,7 @@ use silverbrook_state::State;
 use silverbrook_tables::{LeafColumns, OperationColumns, SizeClass, join_pieces};
 use silverbrook_types::{
     Account, AccountId, Amount, Committee, Digest, FinalityCertificate, FinalityHeader,
-    GenesisDescriptor, GenesisRoot, Height, Member, MemberIndex, MemberOperation, Operation,
+    GenesisDescriptor, GenesisRoot, Height, Member, MemberIndex, MemberOperation, RowOperation,
     Signable, StateRoot, Transfer, ValidatorIndex, ValidatorKeys, ValidatorSigner,
 };
 
@@ -178,7 +178,7 @@ pub fn create_certificate(
 pub fn create_transfer(from: u32, to: u32, amount: u64) -> MemberOperation {
     let (from, to, amount) = (AccountId(from), AccountId(to), Amount(amount));
     let transfer = Transfer { from, to, amount, ..Default::default() };
-    MemberOperation { member: MemberIndex(0), operation: Operation::Transfer(transfer) }
+    MemberOperation { member: MemberIndex(0), operation: RowOperation::Transfer(transfer) }
 }
 
 /// Returns those of `hint_indices` that can be incremented without failing a check.

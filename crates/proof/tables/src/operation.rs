@@ -13,7 +13,7 @@ use silverbrook_state::layout::{
     COUNT_NODE_INDEX, COUNT_NODE_LEVEL, FIRST_QUOTA_ADDRESS, LIMB_COUNT, STATE_ROOT_LEVEL,
     encode_account_count,
 };
-use silverbrook_types::{AccountId, Outcome};
+use silverbrook_types::{AccountId, RowOutcome};
 
 use crate::PublicValues;
 use crate::access::{AccessColumns, AccessContext, eval_access};
@@ -232,10 +232,10 @@ fn eval_outcome<AB: TableBuilder>(builder: &mut AB, row: &Row<AB>) {
     let is_first_failure = row.earlier_passed - row.has_passed;
     let is_linked_failure = AB::Expr::ONE - row.is_applied - is_first_failure.clone();
     let passed_check_count = row.is_valid + row.is_known + row.is_authorized;
-    let transfer_outcome = is_first_failure * (passed_check_count + encode(Outcome::Invalid))
-        + is_linked_failure * encode(Outcome::LinkedFailed);
-    let open_outcome = row.is_applied * encode(Outcome::Opened(AccountId(0)))
-        + (AB::Expr::ONE - row.is_applied) * encode(Outcome::QuotaExceeded);
+    let transfer_outcome = is_first_failure * (passed_check_count + encode(RowOutcome::Invalid))
+        + is_linked_failure * encode(RowOutcome::LinkedFailed);
+    let open_outcome = row.is_applied * encode(RowOutcome::Opened(AccountId(0)))
+        + (AB::Expr::ONE - row.is_applied) * encode(RowOutcome::QuotaExceeded);
     builder.assert_eq(row.outcome, transfer_outcome * row.is_transfer + open_outcome * row.is_open);
 }
 

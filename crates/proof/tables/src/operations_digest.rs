@@ -12,7 +12,7 @@ use silverbrook_stark::Val;
 use silverbrook_stark::hash::{Digest, NonCanonicalLimb, decode_state_root, encode_state_root};
 use silverbrook_state::layout::{LIMB_COUNT, get_addresses, hash_pairs, split_limbs};
 use silverbrook_types::limits::MAX_BATCH_OPERATIONS;
-use silverbrook_types::{MemberOperation, Operation, Outcome, StateRoot};
+use silverbrook_types::{MemberOperation, RowOperation, RowOutcome, StateRoot};
 
 use crate::StatementError;
 
@@ -43,7 +43,7 @@ pub struct OperationFields<T> {
 impl OperationsDigest {
     pub fn compute(
         operations: &[MemberOperation],
-        outcomes: &[Outcome],
+        outcomes: &[RowOutcome],
     ) -> Result<Self, StatementError> {
         Self::from_fields(OperationFields::encode_all(operations, outcomes)?)
     }
@@ -83,7 +83,7 @@ impl OperationsDigest {
 impl OperationFields<Val> {
     pub fn encode_all(
         operations: &[MemberOperation],
-        outcomes: &[Outcome],
+        outcomes: &[RowOutcome],
     ) -> Result<impl ExactSizeIterator<Item = Self>, StatementError> {
         let (operation_count, outcome_count) = (check_count(operations.len())?, outcomes.len());
         if operation_count != outcome_count {
@@ -95,10 +95,10 @@ impl OperationFields<Val> {
             .map(|(operation, &outcome)| Self::new(operation, outcome)))
     }
 
-    pub fn new(operation: &MemberOperation, outcome: Outcome) -> Self {
+    pub fn new(operation: &MemberOperation, outcome: RowOutcome) -> Self {
         let (is_transfer, is_linked) = match operation.operation {
-            Operation::Transfer(transfer) => (true, transfer.linked),
-            Operation::OpenAccount => (false, false),
+            RowOperation::Transfer(transfer) => (true, transfer.linked),
+            RowOperation::OpenAccount => (false, false),
         };
         Self {
             is_set_quota: Val::ZERO,
@@ -139,22 +139,22 @@ fn check_count(count: usize) -> Result<usize, StatementError> {
 /// Returns what `operation` debits if it applies: credits, or one unit of quota.
 pub fn get_debit(operation: &MemberOperation) -> u64 {
     match operation.operation {
-        Operation::Transfer(transfer) => transfer.amount.0,
-        Operation::OpenAccount => 1,
+        RowOperation::Transfer(transfer) => transfer.amount.0,
+        RowOperation::OpenAccount => 1,
     }
 }
 
 /// Codes 1 to 4 are one more than the number of checks that the transfer passed.
-pub const fn encode_outcome(outcome: Outcome) -> u8 {
+pub const fn encode_outcome(outcome: RowOutcome) -> u8 {
     match outcome {
-        Outcome::Applied => 0,
-        Outcome::Invalid => 1,
-        Outcome::UnknownAccount => 2,
-        Outcome::NotOwner => 3,
-        Outcome::InsufficientFunds => 4,
-        Outcome::LinkedFailed => 5,
-        Outcome::Opened(_) => 6,
-        Outcome::QuotaExceeded => 7,
+        RowOutcome::Applied => 0,
+        RowOutcome::Invalid => 1,
+        RowOutcome::UnknownAccount => 2,
+        RowOutcome::NotOwner => 3,
+        RowOutcome::InsufficientFunds => 4,
+        RowOutcome::LinkedFailed => 5,
+        RowOutcome::Opened(_) => 6,
+        RowOutcome::QuotaExceeded => 7,
     }
 }
 

@@ -4,7 +4,7 @@ use silverbrook_state::layout::{
     COUNT_NODE_INDEX, COUNT_NODE_LEVEL, SLOTS_PER_LEAF, STATE_ROOT_LEVEL, get_addresses,
 };
 use silverbrook_types::limits::MAX_BATCH_OPERATIONS;
-use silverbrook_types::{AccountId, MemberOperation, Operation, Outcome};
+use silverbrook_types::{AccountId, MemberOperation, RowOperation, RowOutcome};
 
 use crate::PIECE_BITS;
 use crate::TableKind;
@@ -33,7 +33,7 @@ impl SizeClass {
 
     /// Returns the smallest class that holds `operations` with `outcomes`, which is the only class
     /// that validators accept. Above [`MAX_BATCH_OPERATIONS`] it returns the largest class.
-    pub fn select(operations: &[MemberOperation], outcomes: &[Outcome]) -> Self {
+    pub fn select(operations: &[MemberOperation], outcomes: &[RowOutcome]) -> Self {
         let results = operations.iter().zip(outcomes);
         Self::select_for_addresses(
             results.map(|(operation, &outcome)| get_addresses(operation, outcome)),
@@ -130,10 +130,11 @@ impl BatchSize {
         let indexed = operations.iter().enumerate();
         let rejected = indexed
             .clone()
-            .map(|(index, operation)| (index, get_addresses(operation, Outcome::QuotaExceeded)));
-        let opens = indexed.filter(|(_, operation)| operation.operation == Operation::OpenAccount);
+            .map(|(index, operation)| (index, get_addresses(operation, RowOutcome::QuotaExceeded)));
+        let opens =
+            indexed.filter(|(_, operation)| operation.operation == RowOperation::OpenAccount);
         let opened = (opens.zip(account_count..=u32::MAX)).map(|((index, operation), id)| {
-            (index, get_addresses(operation, Outcome::Opened(AccountId(id))))
+            (index, get_addresses(operation, RowOutcome::Opened(AccountId(id))))
         });
         Self::new(rejected.chain(opened))
     }
@@ -147,7 +148,7 @@ impl BatchSize {
     }
 
     fn count_fitting_operations(&self, class: SizeClass, operations: &[MemberOperation]) -> usize {
-        let ends_group = |&length: &usize| !matches!(operations[length - 1].operation, Operation::Transfer(transfer) if transfer.linked);
+        let ends_group = |&length: &usize| !matches!(operations[length - 1].operation, RowOperation::Transfer(transfer) if transfer.linked);
         let lengths: Vec<_> =
             (1..=operations.len().min(class.max_operations())).filter(ends_group).collect();
         let fitting_count =

@@ -11,7 +11,7 @@ use silverbrook_tables::{
     AccessColumns, InitialSlotColumns, LeafColumns, OperationColumns, SlotColumns, join_pieces,
     split_pieces,
 };
-use silverbrook_types::{AccountId, Outcome};
+use silverbrook_types::{AccountId, RowOutcome};
 
 use crate::TASK_ROW_COUNT;
 
@@ -132,7 +132,7 @@ fn replay_operation(
     row.member = fields.member;
     row.outcome = fields.outcome;
     row.amount = amount.map(split_pieces);
-    let applied_codes = [Outcome::Applied, Outcome::Opened(AccountId(0))].map(encode_outcome);
+    let applied_codes = [RowOutcome::Applied, RowOutcome::Opened(AccountId(0))].map(encode_outcome);
     row.is_applied = Val::from_bool(applied_codes.map(Val::from_u8).contains(&fields.outcome));
 
     let is_overwrite = fields.is_set_quota.is_one();

@@ -170,17 +170,17 @@ impl BatchStore {
         self.chain.range_mut(..count).filter_map(take_batch).collect()
     }
 
-    /// `has_duplicate` completes rule O2: it says whether a batch conflicts with the batches of all
+    /// `has_conflict` completes rule O2: it says whether a batch conflicts with the batches of all
     /// earlier `Validated` and `Finalized` events, which are then exactly its ancestors.
     pub fn poll_event(
         &mut self,
-        has_duplicate: impl FnOnce(&ChainBatch) -> bool,
+        has_conflict: impl FnOnce(&ChainBatch) -> bool,
     ) -> Option<ChainEvent> {
         if self.events.is_empty() {
             let next = self.chain.get_mut(self.valid_count)?;
             match next.validity {
                 Validity::Unknown => {}
-                Validity::Checked if has_duplicate(&next.batch) => {
+                Validity::Checked if has_conflict(&next.batch) => {
                     next.validity = Validity::Unknown;
                     self.events.push_back(ChainEvent::Rejected(next.batch.get_ref()));
                 }

@@ -28,6 +28,7 @@ fn create_header(batch: BatchRef, timestamp_ms: u64) -> FinalityHeader {
         lanes,
         epoch: Default::default(),
         is_seal: false,
+        grant_root: None,
         history_root: None,
     }
 }

@@ -8,8 +8,9 @@ use silverbrook_memo::memoize;
 use silverbrook_types::limits::RETRY_INTERVAL_MS;
 use silverbrook_types::{
     AccountOwners, Batch, BatchId, BatchRef, ChainBatch, Digest, Epoch, FinalityCertificate,
-    FinalityHeader, FinalizedBatch, HeaderVersion, Height, HistoryEntry, LaneError, LaneState,
-    Lock, Record, SignedProof, Throttle, Time, ValidatorIndex, Verified,
+    FinalityHeader, FinalizedBatch, GrantRootError, GrantTable, HeaderVersion, Height,
+    HistoryEntry, LaneError, LaneState, Lock, Record, SignedProof, Throttle, Time, ValidatorIndex,
+    Verified,
 };
 
 use crate::proof_inbox::{ProofInbox, QueuedProof};
@@ -23,6 +24,7 @@ pub struct Finality {
     tip: Arc<LaneState>,
     /// Opens the history root of `tip`.
     tip_history: Option<Arc<HistoryEntry>>,
+    tip_grants: GrantTable,
     owners: AccountOwners,
     slots: VecDeque<PendingHeight>,
     /// The number of slots whose proofs form a chain from `tip`.
@@ -59,6 +61,8 @@ pub enum FinalityError {
     Conflict { certified: Box<FinalityHeader>, verified: Box<FinalityHeader> },
     #[error(transparent)]
     Lanes(#[from] LaneError),
+    #[error(transparent)]
+    Grants(#[from] GrantRootError),
     #[error("the history entry of a finalized height is invalid: {0}")]
     History(#[from] PathError),
 }
@@ -72,6 +76,8 @@ struct PendingHeight {
     result: Option<Arc<LaneState>>,
     /// Opens the history root of `result`.
     history: Option<Arc<HistoryEntry>>,
+    /// Opens the grant root of `result`.
+    grants: GrantTable,
     /// The monotonic time of this validator's first vote.
     first_vote_ms: Option<u64>,
     vote_retry: Throttle,
@@ -83,6 +89,7 @@ impl Finality {
         epoch: Epoch,
         tip: LaneState,
         tip_history: Option<Arc<HistoryEntry>>,
+        tip_grants: GrantTable,
         owners: AccountOwners,
     ) -> Self {
         Self {
@@ -92,6 +99,7 @@ impl Finality {
             lock: None,
             tip: Arc::new(tip),
             tip_history,
+            tip_grants,
             owners,
             slots: VecDeque::new(),
             linked_count: 0,
@@ -107,6 +115,7 @@ impl Finality {
             self.epoch.next(),
             (*self.tip).clone(),
             self.tip_history.clone(),
+            self.tip_grants.clone(),
             self.owners.clone(),
         )
     }
@@ -114,6 +123,11 @@ impl Finality {
     /// The header of the last finalized height.
     pub fn tip(&self) -> &FinalityHeader {
         &self.tip.header
+    }
+
+    /// The grant table of the last finalized height.
+    pub fn tip_grants(&self) -> &GrantTable {
+        &self.tip_grants
     }
 
     /// Whether the epoch has ended, because its seal is finalized.
@@ -198,7 +212,7 @@ impl Finality {
     }
 
     pub fn append_batch(&mut self, batch: Arc<ChainBatch>, cost: BatchCost) {
-        let (proof, result, history, first_vote_ms, vote_retry) = Default::default();
+        let (proof, result, history, grants, first_vote_ms, vote_retry) = Default::default();
         let slot = PendingHeight {
             batch,
             cost,
@@ -206,6 +220,7 @@ impl Finality {
             is_verifying: false,
             result,
             history,
+            grants,
             first_vote_ms,
             vote_retry,
         };
@@ -277,6 +292,7 @@ impl Finality {
             if certificate.statement != result.header {
                 return Err(FinalityError::from_conflict(certificate.statement, result.header));
             }
+            self.tip_grants = slot.grants.clone();
             self.finalize_height(
                 certificates,
                 certificate,
@@ -319,6 +335,8 @@ impl Finality {
         let outcomes = &proof.signed().value.outcomes;
         self.owners.record_opened(&batch, outcomes);
         let result = (*self.tip).clone().replay_batch(&header, &batch, outcomes, &self.owners)?;
+        self.tip_grants = self.tip_grants.apply_batch(header.timestamp_ms, &batch);
+        self.tip_grants.check_root(&header)?;
         self.finalize_height(certificates, certificate, batch, &proof, Arc::new(result), history);
         Ok(())
     }
@@ -377,7 +395,8 @@ impl Finality {
             self.slots.range(..self.linked_count).rposition(|slot| self.is_signable(&slot.batch));
         let Some(last_index) = last_index else { return Ok(()) };
         let (mut parent, mut parent_history) = (self.tip.clone(), self.tip_history.clone());
-        for PendingHeight { batch, proof, result, history, .. } in
+        let mut parent_grants = self.tip_grants.clone();
+        for PendingHeight { batch, proof, result, history, grants, .. } in
             self.slots.range_mut(..=last_index)
         {
             let Some(proof) = proof else { break };
@@ -387,7 +406,8 @@ impl Finality {
                     batch.version_1_block().map_or(HeaderVersion::V2, |_| HeaderVersion::V1);
                 let history_root;
                 (*history, history_root) = append_history(parent_history.as_deref(), proof)?;
-                let proved = proof.create_proved_batch(self.epoch, batch, history_root);
+                *grants = parent_grants.apply_batch(batch.timestamp_ms, &batch.batch);
+                let proved = proof.create_proved_batch(self.epoch, batch, history_root, grants);
                 self.owners.record_opened(proved.batch, proved.outcomes);
                 let input = (parent.header, proof.signed().clone());
                 let derive = || parent.derive_next(version, proved, &mut self.owners).map(Arc::new);
@@ -395,6 +415,7 @@ impl Finality {
             }
             parent = result.clone().unwrap_or(parent);
             parent_history.clone_from(history);
+            parent_grants.clone_from(grants);
         }
         Ok(())
     }

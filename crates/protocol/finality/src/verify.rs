@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use silverbrook_types::{
     Batch, BatchProof, ChainBatch, Committee, Digest, Epoch, FinalityCertificate, FinalizedBatch,
-    HistoryLeaf, MemberOperation, ProvedBatch, ReceiptTree, SignedProof, Transition,
+    GrantTable, HistoryLeaf, MemberOperation, ProvedBatch, ReceiptTree, SignedProof, Transition,
     VerificationError, Verified,
 };
 
@@ -114,12 +114,13 @@ impl VerifiedProof {
         self.history_leaf.as_deref().copied()
     }
 
-    /// What the header of `batch`, which this proof is for, derives from.
+    /// What the header of `batch`, which this proof is for, derives from. `grants` is the table after it.
     pub fn create_proved_batch<'a>(
         &'a self,
         epoch: Epoch,
         batch: &'a ChainBatch,
         history_root: Option<Digest>,
+        grants: &GrantTable,
     ) -> ProvedBatch<'a> {
         ProvedBatch {
             epoch,
@@ -132,6 +133,7 @@ impl VerifiedProof {
             state_root: self.transition().new_root,
             receipt_root: self.receipt_root(),
             history_root,
+            grant_root: grants.compute_root(),
         }
     }
 

@@ -3,6 +3,7 @@
 //! | Part | Runs on | Holds |
 //! | --- | --- | --- |
 //! | [`RequestHistory`] | Every validator | The ids and keys that the chain has used |
+//! | [`GrantHistory`] | Every validator | The grant table after each batch |
 //! | [`Forwarder`] | The validator that a client calls | Its clients' requests, until they are finalized or expire |
 //! | [`Reporter`] | The same | Which of them the leader has passed over |
 //! | [`WatchList`] | Every validator | The requests that peers have reported as overdue |
@@ -17,6 +18,7 @@ mod deadlines;
 mod decaying_sum;
 mod fair_queue;
 mod forwarder;
+mod grant_history;
 mod history;
 mod key_window;
 mod leader_clock;
@@ -34,6 +36,7 @@ mod watch_list;
 pub use deadlines::{Deadlines, compute_cost, sum_costs};
 pub use decaying_sum::DecayingSum;
 pub use forwarder::{Forwarder, Overloaded, TOTAL_FORWARDS_PER_MS};
+pub use grant_history::GrantHistory;
 pub use history::RequestHistory;
 pub use key_window::{KeyError, KeySelection, KeyWindow};
 pub use leader_clock::LeaderClock;

@@ -8,7 +8,8 @@ use silverbrook_types::limits::{
     MAX_BATCH_OPERATIONS, MAX_REQUEST_OPERATIONS, MAX_UNFINALIZED_BATCHES,
 };
 use silverbrook_types::{
-    Committee, LaneError, MemberRegistry, ValidatorIndex, ValidatorSigner, VerificationError,
+    Committee, GrantRootError, LaneError, MemberRegistry, ValidatorIndex, ValidatorSigner,
+    VerificationError,
 };
 
 use crate::{Profile, ProofSystem, Tuning};
@@ -58,6 +59,8 @@ pub enum RecoveryError {
     Certificate(#[from] VerificationError),
     #[error("cannot recover the lane table: {0}")]
     Lanes(#[from] LaneError),
+    #[error("cannot recover the grant table: {0}")]
+    Grants(#[from] GrantRootError),
 }
 
 impl Default for Config {

@@ -5,7 +5,7 @@ use std::ops::Deref;
 use silverbrook_chain::BatchStore;
 use silverbrook_consensus::Consensus;
 use silverbrook_finality::{CertificateStore, Finality};
-use silverbrook_mempool::{Deadlines, RequestHistory};
+use silverbrook_mempool::{Deadlines, GrantHistory, RequestHistory};
 use silverbrook_peers::PeerTable;
 use silverbrook_types::{Height, Time, ValidatorIndex};
 
@@ -22,6 +22,7 @@ pub struct SharedState {
     pub finality: Finality,
     pub certificates: CertificateStore,
     pub history: RequestHistory,
+    pub grants: GrantHistory,
 }
 
 /// The shared state at one time.

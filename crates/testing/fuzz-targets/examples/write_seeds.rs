@@ -90,7 +90,7 @@ fn list_seal_encodings(change: &ApprovedChange) -> Seeds {
     let mut certificate = read_bundle("v2").certificate.unwrap();
     certificate.statement.epoch = seal.epoch;
     certificate.statement.history_root = Some(Digest([7; 32]));
-    let batch = Batch { requests: Vec::new(), seal: Some(seal.clone()) };
+    let batch = Batch::from_seal(seal.clone());
     let seals = vec![CertifiedSeal { certificate, seal }];
     let [compact_batch, _] = list_compact_encodings(&batch, &[]);
     vec![
@@ -115,7 +115,13 @@ fn list_stored_values() -> Seeds {
         read_fixture("v3-changes/last.receipt"),
         bundle.encode(),
         encode(&Record::Safety(Box::default())),
-        encode(&SnapshotChunk { account_count: accounts.len() as u32, quotas: vec![1], accounts }),
+        encode(&SnapshotChunk {
+            account_count: accounts.len() as u32,
+            quotas: vec![1],
+            accounts,
+            grant_count: 0,
+            grants: Vec::new(),
+        }),
     ]);
     seeds.extend(["v2", "v3", "v3-changes"].into_iter().flat_map(list_history_values));
     seeds
@@ -155,7 +161,7 @@ fn list_lane_values(table: &LaneTable) -> [Vec<u8>; 2] {
 }
 
 fn list_batch_proofs() -> Seeds {
-    let opening = MemberOperation { member: MemberIndex(1), operation: Operation::OpenAccount };
+    let opening = MemberOperation { member: MemberIndex(1), operation: RowOperation::OpenAccount };
     let quota_change = QuotaChange { member: MemberIndex(2), quota: 9 };
     let encode_seed =
         |(circuit_index, member_count, quota_changes, transfer_count): (u8, u16, Vec<_>, _)| {

@@ -19,8 +19,8 @@ pub struct BatchClaim {
     pub transition: Transition,
     pub member_count: u16,
     pub quota_changes: Vec<QuotaChange>,
-    pub operations: Vec<(MemberIndex, Operation)>,
-    pub outcomes: Vec<Outcome>,
+    pub operations: Vec<(MemberIndex, RowOperation)>,
+    pub outcomes: Vec<RowOutcome>,
 }
 
 /// Passes `input` to every decoder, and returns whether one accepts it.
@@ -74,9 +74,11 @@ pub fn check_csv(input: &[u8]) -> bool {
 pub fn verify_batch_proof(mut input: &[u8]) -> bool {
     let Ok(claim) = BatchClaim::deserialize(&mut input) else { return false };
     // The batch digest binds the references, and the proof does not.
-    let mut transfers =
-        claim.operations.iter().filter_map(|(_, operation)| operation.as_transfer());
-    if transfers.any(|transfer| transfer.reference != 0) {
+    let has_reference = |(_, operation): &(_, _)| match *operation {
+        RowOperation::Transfer(transfer) => transfer.reference != 0,
+        RowOperation::OpenAccount => false,
+    };
+    if claim.operations.iter().any(has_reference) {
         return false;
     }
     let operations = claim.operations.into_iter();
@@ -105,7 +107,7 @@ pub fn verify_range_proof(input: &[u8]) -> bool {
     key_sets.get(usize::from(index)).is_some_and(|key_set| key_set.verify_range(&proof).is_ok())
 }
 
-pub fn list_compact_encodings(batch: &Batch, outcomes: &[Outcome]) -> [Vec<u8>; 2] {
+pub fn list_compact_encodings(batch: &Batch, outcomes: &[RowOutcome]) -> [Vec<u8>; 2] {
     [ExtensionFormat::Borsh, ExtensionFormat::Compact].map(|format| {
         let mut encoding = Vec::new();
         compact::encode_batch(&mut encoding, batch, 0, outcomes, format);

@@ -189,7 +189,7 @@ impl MockLedger {
             execute_batch(&mut records.state, root, height, &batch.collect_operations()).unwrap();
         let (receipt, lanes) = self.certify_batch(&records, &batch, height, &witness.outcomes, 3);
         let keys = batch
-            .iterate_executed(&witness.outcomes)
+            .iterate_executed(&batch.derive_outcomes(&witness.outcomes))
             .find_map(|executed| executed.collect_keyed_calls());
         records.lanes.push((lanes, keys.map(|(_, keys)| keys)));
         records.certificate = receipt.certificate.clone();
@@ -246,7 +246,7 @@ impl MockLedger {
         records: &Records,
         batch: &Batch,
         height: Height,
-        outcomes: &[Outcome],
+        outcomes: &[RowOutcome],
         signer_count: usize,
     ) -> (Certified<Receipt>, LaneState) {
         let (certificate, tree, lanes) =
@@ -259,12 +259,13 @@ impl MockLedger {
         records: &Records,
         batch: &Batch,
         height: Height,
-        outcomes: &[Outcome],
+        outcomes: &[RowOutcome],
         signer_count: usize,
     ) -> (FinalityCertificate, ReceiptTree, LaneState) {
         let root = self.committee.genesis_root();
         let tree = ReceiptTree::new(root, batch, outcomes).unwrap();
         let proved = ProvedBatch {
+            grant_root: None,
             epoch: Default::default(),
             batch_id: BatchId::default(),
             round: Round(0),
@@ -396,11 +397,11 @@ async fn handle_submission(
         }
         Behaviour::AltersValue => {
             let mut receipt = ledger.execute_request(&signed);
-            receipt.value.leaf.outcomes[0] = Outcome::NotOwner;
+            receipt.value.leaf.outcomes[0] = RowOutcome::NotOwner.into();
             receipt
         }
         Behaviour::ForgesCertificate => {
-            let outcomes = vec![Outcome::NotOwner; signed.request.operations.len()];
+            let outcomes = vec![RowOutcome::NotOwner; signed.request.operations.len()];
             let batch = Batch::new(vec![signed]);
             ledger.certify_batch(&ledger.records.lock(), &batch, Height(1 << 30), &outcomes, 2).0
         }

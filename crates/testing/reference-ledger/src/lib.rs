@@ -3,8 +3,11 @@
 //!
 //! Invariant: it shares no logic with the executor or the circuits, and no validator runs it.
 
+mod grants;
+
+pub use grants::LedgerWithGrants;
 use silverbrook_types::{
-    Account, AccountId, Amount, MemberIndex, MemberOperation, Operation, Outcome, Transfer,
+    Account, AccountId, Amount, MemberIndex, MemberOperation, RowOperation, RowOutcome, Transfer,
 };
 
 /// The balances sum to at most `u64::MAX`, as those of a genesis do.
@@ -17,61 +20,64 @@ pub struct ReferenceLedger {
 
 impl ReferenceLedger {
     /// Returns one outcome per operation. The last operation must not be a linked transfer.
-    pub fn execute_operations(&mut self, operations: &[MemberOperation]) -> Vec<Outcome> {
+    pub fn execute_operations(&mut self, operations: &[MemberOperation]) -> Vec<RowOutcome> {
         let ends_group = |signed: &MemberOperation| match signed.operation {
-            Operation::Transfer(transfer) => !transfer.linked,
-            Operation::OpenAccount => true,
+            RowOperation::Transfer(transfer) => !transfer.linked,
+            RowOperation::OpenAccount => true,
         };
         operations.split_inclusive(ends_group).flat_map(|group| self.execute_group(group)).collect()
     }
 
     /// Executes `transfer` as if it were not linked.
-    pub fn execute_transfer(&mut self, member: MemberIndex, transfer: Transfer) -> Outcome {
+    pub fn execute_transfer(&mut self, member: MemberIndex, transfer: Transfer) -> RowOutcome {
         let (from, to) = (transfer.from.0 as usize, transfer.to.0 as usize);
         if transfer.amount.0 == 0 || from == to {
-            Outcome::Invalid
+            RowOutcome::Invalid
         } else if from.max(to) >= self.accounts.len() {
-            Outcome::UnknownAccount
+            RowOutcome::UnknownAccount
         } else if self.accounts[from].owner != member {
-            Outcome::NotOwner
+            RowOutcome::NotOwner
         } else if self.accounts[from].balance < transfer.amount {
-            Outcome::InsufficientFunds
+            RowOutcome::InsufficientFunds
         } else {
             self.move_credits(transfer.from, transfer.to, transfer.amount);
-            Outcome::Applied
+            RowOutcome::Applied
         }
     }
 
     /// Applies all of `group`, or none of it.
-    fn execute_group(&mut self, group: &[MemberOperation]) -> Vec<Outcome> {
+    fn execute_group(&mut self, group: &[MemberOperation]) -> Vec<RowOutcome> {
         let (mut outcomes, mut applied) = (Vec::new(), Vec::new());
         for &MemberOperation { member, operation } in group {
             let outcome = match operation {
-                Operation::Transfer(transfer) => self.execute_transfer(member, transfer),
+                RowOperation::Transfer(transfer) => self.execute_transfer(member, transfer),
                 // It ends its group, so no later rejection undoes it.
-                Operation::OpenAccount => self.open_account(member),
+                RowOperation::OpenAccount => self.open_account(member),
             };
-            if !matches!(outcome, Outcome::Applied | Outcome::Opened(_)) {
+            if !matches!(outcome, RowOutcome::Applied | RowOutcome::Opened(_)) {
                 for &Transfer { from, to, amount, .. } in applied.iter().rev() {
                     self.move_credits(to, from, amount);
                 }
-                let mut rejections = vec![Outcome::LinkedFailed; group.len()];
+                let mut rejections = vec![RowOutcome::LinkedFailed; group.len()];
                 rejections[outcomes.len()] = outcome;
                 return rejections;
             }
-            applied.extend(operation.as_transfer().copied());
+            match operation {
+                RowOperation::Transfer(transfer) => applied.push(transfer),
+                RowOperation::OpenAccount => {}
+            }
             outcomes.push(outcome);
         }
         outcomes
     }
 
-    fn open_account(&mut self, member: MemberIndex) -> Outcome {
+    fn open_account(&mut self, member: MemberIndex) -> RowOutcome {
         let Some(quota @ 1..) = self.quotas.get_mut(member.as_usize()) else {
-            return Outcome::QuotaExceeded;
+            return RowOutcome::QuotaExceeded;
         };
         *quota -= 1;
         self.accounts.push(Account { owner: member, balance: Amount(0) });
-        Outcome::Opened(AccountId(self.accounts.len() as u32 - 1))
+        RowOutcome::Opened(AccountId(self.accounts.len() as u32 - 1))
     }
 
     fn move_credits(&mut self, from: AccountId, to: AccountId, amount: Amount) {

@@ -70,6 +70,10 @@ impl Disk {
             ..RecoveredState::default()
         };
         self.history.iter().rev().for_each(|(batch, _)| state.add_earlier_batch(batch));
+        for (finalized, _) in &self.history {
+            state.grants =
+                state.grants.apply_batch(finalized.header().timestamp_ms, &finalized.batch);
+        }
         state
     }
 }

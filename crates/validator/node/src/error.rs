@@ -6,7 +6,7 @@ use std::path::PathBuf;
 
 use silverbrook_key_file::KeyFileError;
 use silverbrook_storage::StorageError;
-use silverbrook_types::{Epoch, GenesisError, Height, StateRoot};
+use silverbrook_types::{Epoch, GenesisError, GrantRootError, Height, StateRoot};
 
 #[derive(Debug, thiserror::Error)]
 pub enum NodeError {
@@ -14,6 +14,8 @@ pub enum NodeError {
     File { path: PathBuf, reason: String },
     #[error("invalid configuration: {0}")]
     Config(String),
+    #[error(transparent)]
+    Grants(#[from] GrantRootError),
     #[error(transparent)]
     Genesis(#[from] GenesisError),
     #[error(transparent)]

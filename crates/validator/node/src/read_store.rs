@@ -10,7 +10,7 @@ use std::time::Duration;
 use parking_lot::{Mutex, RwLock, RwLockReadGuard};
 use silverbrook_state::{LazyState, State};
 use silverbrook_storage::{Snapshot, Storage, StorageError, is_snapshot_due};
-use silverbrook_types::{FinalityCertificate, FinalityHeader, FinalizedBatch, Height};
+use silverbrook_types::{FinalityCertificate, FinalityHeader, FinalizedBatch, GrantTable, Height};
 use tokio::sync::broadcast::Receiver;
 use tokio::sync::broadcast::error::RecvError;
 use tokio::sync::{Notify, watch};
@@ -68,10 +68,11 @@ struct DeferredBatches {
     pause_end: Option<Instant>,
 }
 
-/// A state whose root is the one in `certificate`.
+/// A state and a grant table whose roots are those in `certificate`.
 #[derive(Clone)]
 pub(crate) struct CertifiedState {
     pub state: State,
+    pub grants: GrantTable,
     pub certificate: FinalityCertificate,
     /// The header of the last snapshot, and the operations applied since.
     snapshot_header: FinalityHeader,
@@ -156,8 +157,13 @@ impl CertifiedState {
     ) -> Result<Self, NodeError> {
         let genesis = || Self::load_genesis(config, identity);
         if !storage.list_snapshots()?.contains(&Height(0)) {
-            let Self { state, .. } = genesis()?;
-            storage.write_snapshot(Height(0), state.quotas(), state.accounts().iter().copied())?;
+            let Self { state, grants, .. } = genesis()?;
+            storage.write_snapshot(
+                Height(0),
+                state.quotas(),
+                state.accounts().iter().copied(),
+                &grants,
+            )?;
         }
         let start = match snapshot {
             None => genesis()?,
@@ -185,7 +191,11 @@ impl CertifiedState {
         let (accounts, quotas) =
             (read_genesis_accounts(path)?, identity.epochs.genesis().get_quotas());
         let certificate = identity.epochs.get_genesis_certificate().into_inner();
-        Self::new(Snapshot { height: Height(0), accounts, quotas }, certificate).map_err(|_| {
+        Self::new(
+            Snapshot { height: Height(0), accounts, quotas, grants: GrantTable::default() },
+            certificate,
+        )
+        .map_err(|_| {
             let genesis_file = config.genesis_file.display();
             NodeError::from_file(path, format!("these are not the accounts of {genesis_file}"))
         })
@@ -197,7 +207,7 @@ impl CertifiedState {
 
     pub fn create_snapshot(&self) -> Snapshot {
         let (accounts, quotas) = (self.state.accounts().into(), self.state.quotas().into());
-        Snapshot { height: self.height(), accounts, quotas }
+        Snapshot { height: self.height(), accounts, quotas, grants: self.grants.clone() }
     }
 
     /// Applies the stored batches up to `height`.
@@ -208,19 +218,24 @@ impl CertifiedState {
 
     fn new(snapshot: Snapshot, certificate: FinalityCertificate) -> Result<Self, NodeError> {
         let current = Self::new_unchecked(snapshot, certificate)?;
-        check_root(&current.state, &current.certificate.statement).map(|()| current)
+        current.check_roots().map(|()| current)
+    }
+
+    fn check_roots(&self) -> Result<(), NodeError> {
+        check_root(&self.state, &self.certificate.statement)?;
+        Ok(self.grants.check_root(&self.certificate.statement)?)
     }
 
     fn new_unchecked(
         snapshot: Snapshot,
         certificate: FinalityCertificate,
     ) -> Result<Self, NodeError> {
-        let Snapshot { height, accounts, quotas } = snapshot;
+        let Snapshot { height, accounts, quotas, grants } = snapshot;
         let state = State::new(accounts, quotas)
             .map_err(|error| NodeError::State { height, reason: error.to_string() })?;
         let snapshot_header = certificate.statement;
         let operations_since_snapshot = rand::random_range(0..MAX_SNAPSHOT_OFFSET_OPERATIONS);
-        Ok(Self { state, certificate, snapshot_header, operations_since_snapshot })
+        Ok(Self { state, grants, certificate, snapshot_header, operations_since_snapshot })
     }
 
     /// Applies consecutive `batches`, and hashes the tree once.
@@ -246,12 +261,13 @@ impl CertifiedState {
                 tracing::warn!(%error, "cannot keep the replaced quotas for reads of past balances");
             }
             apply_finalized_batch(&mut state, &finalized)?;
+            self.grants =
+                self.grants.apply_batch(finalized.header().timestamp_ms, &finalized.batch);
             self.certificate = finalized.certificate.clone();
             self.operations_since_snapshot += finalized.outcomes.len() as u64;
         }
         self.state = state.into_state();
-        check_root(&self.state, &self.certificate.statement)?;
-        Ok(self)
+        self.check_roots().map(|()| self)
     }
 }
 
@@ -403,14 +419,15 @@ fn start_snapshot_if_due(
     {
         return Ok(());
     }
-    let Snapshot { accounts, quotas, .. } = current.create_snapshot();
+    let Snapshot { accounts, quotas, grants, .. } = current.create_snapshot();
     drop(current);
     handles.read_store.update(|current| {
         Ok(CertifiedState { snapshot_header: header, operations_since_snapshot: 0, ..current })
     })?;
     let shared = handles.clone();
     handles.supervisor.spawn_thread("snapshot", Priority::Serving, move || {
-        let write = || shared.storage.write_snapshot(height, &quotas, accounts.into_iter());
+        let write =
+            || shared.storage.write_snapshot(height, &quotas, accounts.into_iter(), &grants);
         shared.metrics.measure_stage("snapshot", write)?;
         tracing::info!(%height, "wrote a snapshot");
         drop(token);

@@ -14,8 +14,8 @@ use silverbrook_storage::{ApprovalLog, Storage, StoredLedger, VotingBan, VotingI
 use silverbrook_types::{
     Account, AccountOwners, Batch, BatchProof, Certificate, CertifiedSeal, ChainBatch,
     Ed25519PublicKey, Epoch, EpochHistory, FinalityCertificate, FinalityHeader, FinalizedBatch,
-    HeaderVersion, Height, HistoryEntry, LaneState, LaneTable, OrderedBranch, QuorumCertificate,
-    Record, SafetyRecord, Signed, SignedProof, ValidatorKeys,
+    GrantTable, HeaderVersion, Height, HistoryEntry, LaneState, LaneTable, OrderedBranch,
+    QuorumCertificate, Record, SafetyRecord, Signed, SignedProof, ValidatorKeys,
 };
 
 pub use self::archive_import::prove_archived_heights;
@@ -44,6 +44,7 @@ struct BaseState {
     quotas: Vec<u32>,
     lane_table: LaneTable,
     history: Option<Arc<HistoryEntry>>,
+    grants: GrantTable,
 }
 
 impl BaseState {
@@ -60,11 +61,13 @@ impl BaseState {
             quotas: state.quotas().to_vec(),
             lane_table: lanes.map_err(describe_defect)?.table,
             history: recent.last().and_then(|batch| batch.history.clone()),
+            grants: stored.recovered.state.grants.clone(),
         })
     }
 
     fn is_state_of(&self, header: &FinalityHeader) -> bool {
         self.lane_table.compute_root() == header.get_lane_root()
+            && self.grants.check_root(header).is_ok()
             && is_entry_of(header, self.history.as_deref())
             && State::new(self.accounts.clone(), self.quotas.clone())
                 .is_ok_and(|state| check_root(&state, header).is_ok())
@@ -161,6 +164,7 @@ impl UnfinalizedHeights {
         );
         let (mut owners, mut history) = (collect_owners(&state.accounts), state.history.clone());
         let mut parent = Arc::new(LaneState { header: base, table: state.lane_table.clone() });
+        let mut grants = state.grants.clone();
         let derive_batch = |(entry, proof): (&Arc<ChainBatch>, &Arc<SignedProof>)| {
             if proof.value.get_batch_ref() != entry.get_ref()
                 || proof.value.transition.previous_root != parent.header.state_root
@@ -179,7 +183,8 @@ impl UnfinalizedHeights {
                 appended.transpose().map_err(describe_defect)?.unzip();
             history = history_entry.map(Arc::new);
             let outcomes = proof.signed().value.outcomes.clone();
-            let proved = proof.create_proved_batch(latest.epoch(), entry, history_root);
+            grants = grants.apply_batch(entry.timestamp_ms, &entry.batch);
+            let proved = proof.create_proved_batch(latest.epoch(), entry, history_root, &grants);
             let next = parent
                 .derive_next(HeaderVersion::V2, proved, &mut owners)
                 .map_err(describe_defect)?;
@@ -209,7 +214,7 @@ pub(crate) fn prove_next_seal(
     let stored = StoredLedger::read(&config.data_dir, &identity.epochs.copy_through(Epoch(0)))?;
     let (epochs, header) = (identity.epochs.copy_through(sealed.epoch()), certificate.statement);
     let parent = stored.get_last_certificate(&epochs).statement.get_batch_ref();
-    let batch = Arc::new(Batch { requests: Vec::new(), seal: Some(seal) });
+    let batch = Arc::new(Batch::from_seal(seal));
     let branch = OrderedBranch {
         // The finality certificate takes the role of this one.
         certificate: QuorumCertificate::genesis(&sealed.committee).into_inner(),

@@ -60,7 +60,7 @@ fn fill_storage(storage: &Storage, last_height: u64, request_length: u64) -> Res
         finalizing.push(time_call(|| storage.append(&[finalized]))?);
         if height % 1000 == 0 {
             let accounts = (0..ACCOUNT_COUNT).map(|_| Account::default());
-            storage.write_snapshot(Height(height), &[], accounts)?;
+            storage.write_snapshot(Height(height), &[], accounts, &Default::default())?;
         }
         if height % 100 == 0 {
             storage.write_aggregate(Height(height), &[])?;
@@ -122,12 +122,13 @@ fn create_records(height: u64, request_length: u64) -> (Record, Record) {
         SignedRequest { request, signature: Default::default() }
     });
     let batch = Arc::new(Batch::new(requests.collect()));
-    let outcomes = vec![Outcome::Applied; batch.count_operations()];
+    let outcomes = vec![RowOutcome::Applied; batch.count_operations()];
     let (height, batch_id, digest, root) =
         (Height(height), BatchId::default(), Digest::default(), StateRoot::default());
     let parent = BatchRef { height: height.previous(), id: batch_id };
     let ordered = Arc::new(ChainBatch::new(parent, timestamp_ms, batch.clone()));
     let certificate = certify(FinalityHeader {
+        grant_root: None,
         height,
         parent: digest,
         batch_id,

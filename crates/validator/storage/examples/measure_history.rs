@@ -121,8 +121,12 @@ fn time_reads(storage: &Storage, accounts: &[Account], last_height: Height) -> R
         time_feed(storage, MemberIndex(member), last_height)?;
     }
     report_duration("all balances at height 0", || {
-        let mut snapshot =
-            Snapshot { height: last_height, accounts: accounts.to_vec(), quotas: Vec::new() };
+        let mut snapshot = Snapshot {
+            height: last_height,
+            accounts: accounts.to_vec(),
+            quotas: Vec::new(),
+            grants: Default::default(),
+        };
         while snapshot.height > Height(0) {
             storage.rewind_snapshot(&mut snapshot, Height(0))?;
         }
@@ -257,8 +261,9 @@ impl<'a> Writer<'a> {
             self.genesis.statement;
         let height = self.parent.header.height.next();
         let timestamp_ms = height.0 * BATCH_INTERVAL_MS;
-        let outcomes = vec![Outcome::Applied; batch.count_operations()];
+        let outcomes = vec![RowOutcome::Applied; batch.count_operations()];
         let proved = ProvedBatch {
+            grant_root: None,
             epoch: Default::default(),
             batch_id,
             round: Round(height.0),

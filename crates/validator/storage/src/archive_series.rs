@@ -7,7 +7,9 @@ use std::time::Duration;
 
 use rangemap::RangeSet;
 use serde::Serialize;
-use silverbrook_types::{AccountId, ChangeProposal, EpochHistory, FinalizedBatch, Height, Outcome};
+use silverbrook_types::{
+    AccountId, ChangeProposal, EpochHistory, FinalizedBatch, Height, RowOutcome,
+};
 
 use crate::archive::{
     ArchiveFile, RestartOrder, compute_restart_order, report_progress, write_archive,
@@ -209,7 +211,7 @@ pub fn find_archived_opening(
             let finalized = finalized?;
             report_progress(progress, finalized.header().height)?;
             for outcome in &finalized.outcomes {
-                if let Outcome::Opened(account) = outcome {
+                if let RowOutcome::Opened(account) = outcome {
                     return Ok(Some(*account));
                 }
             }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use quick_cache::sync::{Cache, DefaultLifecycle};
 use quick_cache::{DefaultHashBuilder, OptionsBuilder, Weighter};
-use silverbrook_types::{FinalizedBatch, Height, Operation, Outcome, SignedRequest};
+use silverbrook_types::{FinalizedBatch, Height, Operation, RowOutcome, SignedRequest};
 
 use crate::Result;
 
@@ -45,7 +45,7 @@ impl Weighter<Height, Arc<FinalizedBatch>> for ByteWeighter {
             size_of::<SignedRequest>() + 2 * signed.request.count_extension_bytes()
         };
         let request_bytes: usize = finalized.batch.requests.iter().map(count_bytes).sum();
-        let operation_bytes = finalized.outcomes.len() * size_of::<(Operation, Outcome)>();
+        let operation_bytes = finalized.outcomes.len() * size_of::<(Operation, RowOutcome)>();
         (size_of::<FinalizedBatch>() + request_bytes + operation_bytes) as u64
     }
 }

@@ -4,7 +4,7 @@ use std::io;
 use std::path::{Path, PathBuf};
 
 use itertools::Itertools;
-use silverbrook_types::{GenesisRoot, Height, LaneError};
+use silverbrook_types::{GenesisRoot, GrantRootError, Height, LaneError};
 
 use crate::{ArchiveDefect, BackupDefect};
 
@@ -74,6 +74,8 @@ pub enum StorageError {
     MissingQuotas { height: Height },
     #[error(transparent)]
     Lane(#[from] LaneError),
+    #[error("the stored snapshot is false: {0}")]
+    Grants(#[from] GrantRootError),
     #[error("this validator is still indexing height {height}; retry later")]
     Indexing { height: Height },
     #[error("{0}")]

@@ -286,7 +286,8 @@ pub(crate) fn collect_lane(
     member: MemberIndex,
     lane: Lane,
 ) -> Vec<KeyedRequest> {
-    let requests = finalized.batch.iterate_executed(&finalized.outcomes);
+    let outcomes = finalized.derive_outcomes();
+    let requests = finalized.batch.iterate_executed(&outcomes);
     let own = requests.filter(|executed| executed.request.get_key_lane() == Some((member, lane)));
     own.filter_map(|executed| Some(executed.collect_keyed_calls()?.1)).collect()
 }

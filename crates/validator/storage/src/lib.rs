@@ -74,6 +74,8 @@ pub use recovery::Recovered;
 pub use restart::{
     ApprovalEvidence, ApprovalLog, LockedDirectory, StoredLedger, VotingBan, VotingIdentity,
 };
-pub use snapshot::{SNAPSHOT_CHUNK_ACCOUNTS, Snapshot, SnapshotChunk, is_snapshot_due};
+pub use snapshot::{
+    SNAPSHOT_CHUNK_ACCOUNTS, SNAPSHOT_CHUNK_GRANTS, Snapshot, SnapshotChunk, is_snapshot_due,
+};
 pub use storage::{Options, Storage, Usage};
 pub use verification::decode_certified_batch;

@@ -8,7 +8,8 @@ use silverbrook_api::{self as api, Cursor};
 use silverbrook_types::limits::MAX_PAGE_ENTRIES;
 use silverbrook_types::{
     AccountId, AccountOwners, Amount, ChainIndex, ExecutedRequest, FeedTransfer, FinalizedBatch,
-    Height, LaneLink, MemberIndex, MemberRecord, Outcome, Reference, Request, RequestKey, Transfer,
+    GrantId, Height, LaneLink, MemberIndex, MemberRecord, Outcome, Reference, Request, RequestKey,
+    Transfer,
 };
 
 use crate::index::{
@@ -43,6 +44,8 @@ pub struct TransferRecord {
     /// The text reference, or else that of `transfer`.
     pub reference: Reference,
     pub outcome: Outcome,
+    /// Present if the signer debits another member's account.
+    pub grant_id: Option<GrantId>,
 }
 
 /// An account's balance after the batch at `height`.
@@ -326,6 +329,8 @@ impl StatementEntry {
             request_id: record.request.id,
             status: record.outcome.as_str().into(),
             transfer: api::TransferFields::new(record.transfer, &record.reference),
+            grant_id: record.grant_id,
+            payer: record.grant_id.map(GrantId::get_owner),
         };
         let counterparty_name = members[counterparty.as_usize()].name.clone();
         api::StatementEntry { record, balance, counterparty, counterparty_name }
@@ -342,7 +347,7 @@ pub fn list_statement_entries(
     let records = select_transfers(finalized, move |transfer| {
         transfer.from == account || transfer.to == account
     });
-    let entries = records.filter(|record| record.outcome.is_payment()).map(|record| {
+    let entries = records.into_iter().filter(|record| record.outcome.is_payment()).map(|record| {
         let Transfer { from, to, amount, .. } = record.transfer;
         let (change, other) =
             if to == account { (amount.0, from) } else { (amount.0.wrapping_neg(), to) };
@@ -354,19 +359,20 @@ pub fn list_statement_entries(
 
 /// The transfers of a batch in ledger order, rejected ones included.
 pub fn list_transfers(finalized: &FinalizedBatch) -> impl Iterator<Item = TransferRecord> {
-    select_transfers(finalized, |_| true)
+    select_transfers(finalized, |_| true).into_iter()
 }
 
 fn select_transfers(
     finalized: &FinalizedBatch,
     is_selected: impl Fn(&Transfer) -> bool + Copy,
-) -> impl Iterator<Item = TransferRecord> {
+) -> Vec<TransferRecord> {
     let (height, timestamp_ms) = (finalized.header().height, finalized.header().timestamp_ms);
-    finalized.batch.iterate_executed(&finalized.outcomes).flat_map(move |executed| {
+    let outcomes = finalized.derive_outcomes();
+    let records = finalized.batch.iterate_executed(&outcomes).flat_map(move |executed| {
         let ExecutedRequest { request, first_index, outcomes } = executed;
         let operations = request.operations.iter().zip(outcomes).enumerate();
         operations.filter_map(move |(offset, (operation, &outcome))| {
-            let transfer = operation.as_transfer().copied().filter(is_selected)?;
+            let transfer = operation.get_debit().copied().filter(is_selected)?;
             Some(TransferRecord {
                 position: Cursor { height, index: first_index + offset as u32 },
                 timestamp_ms,
@@ -374,9 +380,11 @@ fn select_transfers(
                 transfer,
                 reference: Reference::new(transfer.reference, request.get_text_reference(offset)),
                 outcome,
+                grant_id: operation.get_grant_id(),
             })
         })
-    })
+    });
+    records.collect()
 }
 
 /// The index keys of the batches that may hold an entry. Index files of earlier releases have a text

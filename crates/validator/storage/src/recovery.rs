@@ -68,8 +68,7 @@ pub(crate) fn recover_history_below(
                 snapshot = read_snapshot(candidate)?;
             }
         }
-        let snapshot_height = snapshot.as_ref().map_or(Height(0), |snapshot| snapshot.height);
-        match read_recent_history(history, snapshot_height, height) {
+        match read_recent_history(history, snapshot.as_ref(), height) {
             Ok(mut state) => {
                 let accounts = snapshot.as_ref().map_or(&[][..], |snapshot| &snapshot.accounts);
                 state.owners = history.record_owners(accounts);
@@ -87,23 +86,38 @@ pub(crate) fn recover_history_below(
     }
 }
 
-/// Reads backwards from `last_height` to both `snapshot_height` and the first batch that is older
+/// Reads backwards from `last_height` to both `snapshot` and the first batch that is older
 /// than the deduplication window.
 fn read_recent_history(
     history: &History,
-    snapshot_height: Height,
+    snapshot: Option<&Snapshot>,
     last_height: Height,
 ) -> Result<RecoveredState> {
     let (mut state, mut now_ms) = (RecoveredState::default(), 0);
+    let snapshot_height = snapshot.map_or(Height(0), |snapshot| snapshot.height);
+    // Any other height only lets grants expire, which the last one does too.
+    let mut grant_heights = Vec::new();
     for height in (1..=last_height.0).rev().map(Height) {
         let finalized = Arc::new(history.read_batch(height)?);
         state.add_earlier_batch(&finalized);
         history.owners.write().record_opened(&finalized.batch, &finalized.outcomes);
+        let (batch, is_last) = (&finalized.batch, height == last_height);
+        if height > snapshot_height
+            && (is_last || batch.seal.is_some() || batch.get_grant_decisions().is_some())
+        {
+            grant_heights.push(height);
+        }
         now_ms = finalized.header().timestamp_ms.max(now_ms);
         let is_before_window = finalized.header().timestamp_ms + MAX_EXPIRY_MS < now_ms;
         if is_before_window && height.previous() <= snapshot_height {
             break;
         }
     }
+    state.grants = snapshot.map(|snapshot| snapshot.grants.clone()).unwrap_or_default();
+    for height in grant_heights.into_iter().rev() {
+        let finalized = history.read_batch(height)?;
+        state.grants = state.grants.apply_batch(finalized.header().timestamp_ms, &finalized.batch);
+    }
+    state.finalized.iter().try_for_each(|last| state.grants.check_root(&last.statement))?;
     Ok(state)
 }

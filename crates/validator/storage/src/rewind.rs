@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 
 use itertools::Itertools;
 use silverbrook_types::{
-    AccountId, Amount, CertifiedSeal, EpochHistory, FinalizedBatch, Height, MemberIndex, Outcome,
+    AccountId, Amount, CertifiedSeal, EpochHistory, FinalizedBatch, GrantTable, Height,
+    MemberIndex, RowOutcome,
 };
 
 use crate::index::{ACCOUNT_COUNT_KEY, get_account_key};
@@ -33,6 +34,7 @@ impl Storage {
     /// Moves `snapshot` towards the lower `height`, by the heights of one index file. Call it until
     /// the snapshot has that height.
     pub fn rewind_snapshot(&self, snapshot: &mut Snapshot, height: Height) -> Result<()> {
+        snapshot.grants = GrantTable::default();
         if let Some(genesis) = self.read_genesis_below_gap(height, snapshot.height)? {
             return self.replay_from_genesis(snapshot, &genesis, height);
         }
@@ -152,6 +154,7 @@ impl Snapshot {
         &mut self,
         batches: impl Iterator<Item = Result<FinalizedBatch>>,
     ) -> Result<()> {
+        self.grants = GrantTable::default();
         let mut opened_count = 0;
         for finalized in batches {
             let finalized = finalized?;
@@ -161,7 +164,7 @@ impl Snapshot {
                 for (account, change) in signed.operation.list_balance_changes(outcome) {
                     self.undo_change(account, change);
                 }
-                opened_count += usize::from(matches!(outcome, Outcome::Opened(_)));
+                opened_count += usize::from(matches!(outcome, RowOutcome::Opened(_)));
             }
             self.height = self.height.previous();
         }

@@ -1,8 +1,12 @@
-//! Snapshots of all accounts and quotas, in chunks that can be read singly for state sync.
+//! Snapshots of all accounts, quotas and grants, in chunks that can be read singly for state sync.
+
+use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use itertools::Itertools;
-use silverbrook_types::{Account, FinalityHeader, Height, encode};
+use silverbrook_types::{
+    Account, FinalityHeader, Grant, GrantTable, Height, deserialize_or_default, encode,
+};
 
 use crate::disk::Directory;
 use crate::error::tolerate_loss;
@@ -10,11 +14,13 @@ use crate::frame::{FILE_HEADER_BYTES, FRAME_HEADER_BYTES, FrameReader, FrameWrit
 use crate::{Result, StorageError};
 
 pub const SNAPSHOT_CHUNK_ACCOUNTS: usize = 1 << 16;
+pub const SNAPSHOT_CHUNK_GRANTS: usize = 1 << 14;
 pub(crate) const SNAPSHOTS_NAME: &str = "snapshots";
 const SUFFIX: &str = ".snapshot";
 pub(crate) const DAMAGED_SUFFIX: &str = ".damaged";
-/// A full chunk's frame: a length prefix and 10 bytes per account.
-const CHUNK_BYTES: u64 = FRAME_HEADER_BYTES + 4 + 10 * SNAPSHOT_CHUNK_ACCOUNTS as u64;
+const ACCOUNT_LIST: ChunkedList =
+    ChunkedList { chunk_length: SNAPSHOT_CHUNK_ACCOUNTS, item_bytes: 10 };
+const GRANT_LIST: ChunkedList = ChunkedList { chunk_length: SNAPSHOT_CHUNK_GRANTS, item_bytes: 31 };
 
 /// The ledger's state after the batch at `height`.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -22,15 +28,74 @@ pub struct Snapshot {
     pub height: Height,
     pub accounts: Vec<Account>,
     pub quotas: Vec<u32>,
+    /// Empty after a rewind, so such a snapshot is never stored.
+    pub grants: GrantTable,
 }
 
-/// Up to [`SNAPSHOT_CHUNK_ACCOUNTS`] consecutive accounts of a snapshot.
+/// Up to [`SNAPSHOT_CHUNK_ACCOUNTS`] consecutive accounts of a snapshot, and up to
+/// [`SNAPSHOT_CHUNK_GRANTS`] consecutive grants.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct SnapshotChunk {
     /// The number of accounts in the whole snapshot.
     pub account_count: u32,
     pub quotas: Vec<u32>,
     pub accounts: Vec<Account>,
+    /// The number of grants in the whole snapshot.
+    pub grant_count: u32,
+    pub grants: Vec<Grant>,
+}
+
+/// The first frame. The frames of the accounts follow, and then those of the grants.
+#[derive(BorshSerialize, BorshDeserialize)]
+struct SnapshotHeader {
+    height: Height,
+    account_count: u32,
+    quotas: Vec<u32>,
+    #[borsh(deserialize_with = "deserialize_or_default")]
+    grant_count: u32,
+}
+
+/// Items of one size, with a frame for each chunk, so that a chunk's offset follows from its index.
+struct ChunkedList {
+    chunk_length: usize,
+    item_bytes: u64,
+}
+
+impl ChunkedList {
+    /// The bytes of the frames that hold the first `item_count` items. Each has a length prefix.
+    fn count_bytes(&self, item_count: u32) -> u64 {
+        let chunk_count = u64::from(item_count).div_ceil(self.chunk_length as u64);
+        chunk_count * (FRAME_HEADER_BYTES + 4) + u64::from(item_count) * self.item_bytes
+    }
+
+    fn write_items(
+        &self,
+        writer: &mut FrameWriter,
+        items: impl Iterator<Item: BorshSerialize>,
+    ) -> Result<()> {
+        for chunk in &items.chunks(self.chunk_length) {
+            writer.append_frame(&encode(&chunk.collect_vec()))?;
+        }
+        Ok(())
+    }
+
+    /// Reads the chunks at `indexes` of the list that starts at `offset` and has `item_count` items.
+    fn read_chunks<T: BorshDeserialize>(
+        &self,
+        reader: &FrameReader,
+        (offset, item_count): (u64, u32),
+        indexes: Range<u32>,
+    ) -> Result<Vec<T>> {
+        let chunk_length = self.chunk_length as u32;
+        let indexes = indexes.start..indexes.end.min(item_count.div_ceil(chunk_length));
+        let mut items =
+            Vec::with_capacity((indexes.len() * self.chunk_length).min(item_count as usize));
+        for index in indexes {
+            let chunk_offset = offset + self.count_bytes(index * chunk_length);
+            items.extend(reader.read_value::<Vec<T>>(chunk_offset)?.0);
+        }
+        Ok(items)
+    }
 }
 
 /// Whether the `operation_count` operations from the snapshot at `previous` to `current` call for
@@ -70,12 +135,15 @@ impl Snapshots {
         height: Height,
         quotas: &[u32],
         accounts: impl ExactSizeIterator<Item = Account>,
+        grants: &GrantTable,
     ) -> Result<()> {
         let mut writer = FrameWriter::create(&self.0)?;
-        writer.append_frame(&encode(&(height, accounts.len() as u32, quotas)))?;
-        for chunk in &accounts.chunks(SNAPSHOT_CHUNK_ACCOUNTS) {
-            writer.append_frame(&encode(&chunk.collect_vec()))?;
-        }
+        let (account_count, grant_count) =
+            (accounts.len() as u32, grants.iterate_grants().count() as u32);
+        let header = SnapshotHeader { height, account_count, quotas: quotas.to_vec(), grant_count };
+        writer.append_frame(&encode(&header))?;
+        ACCOUNT_LIST.write_items(&mut writer, accounts)?;
+        GRANT_LIST.write_items(&mut writer, grants.iterate_grants())?;
         writer.publish(&format_name(height))
     }
 
@@ -89,26 +157,19 @@ impl Snapshots {
     }
 
     fn read_whole(&self, height: Height) -> Result<Snapshot> {
-        self.read_with(height, |reader, mut offset, account_count, quotas| {
-            let mut accounts = Vec::with_capacity(account_count as usize);
-            while accounts.len() < account_count as usize {
-                let (chunk, next_offset) = reader.read_value::<Vec<Account>>(offset)?;
-                accounts.extend(chunk);
-                offset = next_offset;
-            }
-            Ok(Snapshot { height, accounts, quotas })
-        })
+        let reader = FrameReader::open(&self.0, &format_name(height))?;
+        let SnapshotChunk { accounts, quotas, grants, .. } =
+            read_chunks(&reader, height, 0..u32::MAX)?;
+        let grants = GrantTable::from_grants(&grants);
+        let grants = grants.ok_or_else(|| reader.report_damage(FILE_HEADER_BYTES))?;
+        Ok(Snapshot { height, accounts, quotas, grants })
     }
 
-    /// A chunk past the last has no accounts.
+    /// A chunk past the last has neither accounts nor grants.
     pub fn read_chunk(&self, height: Height, chunk_index: u32) -> Result<Option<SnapshotChunk>> {
-        let result = self.read_with(height, |reader, offset, account_count, quotas| {
-            let mut accounts = Vec::new();
-            if chunk_index < account_count.div_ceil(SNAPSHOT_CHUNK_ACCOUNTS as u32) {
-                accounts = reader.read_value(offset + u64::from(chunk_index) * CHUNK_BYTES)?.0;
-            }
-            Ok(SnapshotChunk { account_count, quotas, accounts })
-        });
+        let indexes = chunk_index..chunk_index.saturating_add(1);
+        let result = FrameReader::open(&self.0, &format_name(height))
+            .and_then(|reader| read_chunks(&reader, height, indexes));
         self.quarantine_if_damaged(height, result)
     }
 
@@ -128,22 +189,6 @@ impl Snapshots {
         replaced.into_iter().try_for_each(|height| self.0.remove(&format_damaged_name(height)))
     }
 
-    /// Calls `read` with the file, the first chunk's offset, the account count and the quotas.
-    fn read_with<T>(
-        &self,
-        height: Height,
-        read: impl FnOnce(&FrameReader, u64, u32, Vec<u32>) -> Result<T>,
-    ) -> Result<T> {
-        FrameReader::open(&self.0, &format_name(height)).and_then(|reader| {
-            let ((actual, account_count, quotas), offset) =
-                reader.read_value::<(Height, _, _)>(FILE_HEADER_BYTES)?;
-            if actual != height {
-                return Err(reader.report_damage(FILE_HEADER_BYTES));
-            }
-            read(&reader, offset, account_count, quotas)
-        })
-    }
-
     /// Renames a damaged snapshot, so that it does not count among those kept. It is deleted only
     /// once another snapshot replaces it.
     fn quarantine_if_damaged<T>(&self, height: Height, result: Result<T>) -> Result<Option<T>> {
@@ -152,6 +197,19 @@ impl Snapshots {
         }
         tolerate_loss(result)
     }
+}
+
+/// Joins the chunks at `indexes` of the snapshot of `height`.
+fn read_chunks(reader: &FrameReader, height: Height, indexes: Range<u32>) -> Result<SnapshotChunk> {
+    let (header, offset) = reader.read_value::<SnapshotHeader>(FILE_HEADER_BYTES)?;
+    let SnapshotHeader { account_count, quotas, grant_count, .. } = header;
+    if header.height != height {
+        return Err(reader.report_damage(FILE_HEADER_BYTES));
+    }
+    let accounts = ACCOUNT_LIST.read_chunks(reader, (offset, account_count), indexes.clone())?;
+    let grants_offset = offset + ACCOUNT_LIST.count_bytes(account_count);
+    let grants = GRANT_LIST.read_chunks(reader, (grants_offset, grant_count), indexes)?;
+    Ok(SnapshotChunk { account_count, quotas, accounts, grant_count, grants })
 }
 
 pub(crate) fn format_name(height: Height) -> String {

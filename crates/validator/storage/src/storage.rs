@@ -7,8 +7,8 @@ use std::sync::{Arc, OnceLock};
 use parking_lot::Mutex;
 use serde::Serialize;
 use silverbrook_types::{
-    Account, Ed25519PublicKey, FinalityCertificate, FinalizedBatch, GenesisRoot, Height, Outcome,
-    Record, SignedProof, encode,
+    Account, Ed25519PublicKey, FinalityCertificate, FinalizedBatch, GenesisRoot, GrantTable,
+    Height, Record, RowOutcome, SignedProof, encode,
 };
 
 use crate::backup::check_not_backup;
@@ -272,9 +272,10 @@ impl Storage {
         height: Height,
         quotas: &[u32],
         accounts: impl ExactSizeIterator<Item = Account>,
+        grants: &GrantTable,
     ) -> Result<()> {
         self.create_subdirectory(&self.store.snapshots.0)?;
-        self.store.snapshots.write(height, quotas, accounts)?;
+        self.store.snapshots.write(height, quotas, accounts, grants)?;
         let _aggregate = self.store.aggregate.value.lock();
         let finalized = self.get_finalized_height();
         self.store.snapshots.remove_obsolete(self.store.aggregate.get_height(), finalized)
@@ -376,7 +377,7 @@ impl Storage {
             }
             batches.push((height, encode_batch(batch)?));
             // The indexer holds the read lock for a whole batch, and receipts must not wait for that.
-            if batch.outcomes.iter().any(|outcome| matches!(outcome, Outcome::Opened(_))) {
+            if batch.outcomes.iter().any(|outcome| matches!(outcome, RowOutcome::Opened(_))) {
                 self.store.history.owners.write().record_opened(&batch.batch, &batch.outcomes);
             }
         }

@@ -13,8 +13,8 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use silverbrook_types::{
-    BatchId, ChainBatch, Ed25519PublicKey, Epoch, FinalityHeader, Height, Outcome,
-    QuorumCertificate, Record, SafetyRecord, VotingEvidence, deserialize_or_default, encode,
+    BatchId, ChainBatch, Ed25519PublicKey, Epoch, FinalityHeader, Height, QuorumCertificate,
+    Record, RowOutcome, SafetyRecord, VotingEvidence, deserialize_or_default, encode,
 };
 
 use crate::Result;
@@ -31,7 +31,7 @@ pub(crate) struct VotingState {
     pub safety: Option<SafetyRecord>,
     /// The number only orders the entries: it is the height, or the round in a log of version 1.
     pub batches: BTreeMap<(u64, BatchId), Arc<ChainBatch>>,
-    pub proved: BTreeMap<(Height, BatchId), (FinalityHeader, Vec<Outcome>)>,
+    pub proved: BTreeMap<(Height, BatchId), (FinalityHeader, Vec<RowOutcome>)>,
     #[borsh(deserialize_with = "deserialize_or_default")]
     pub extension: VotingExtension,
 }

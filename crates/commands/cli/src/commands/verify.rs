@@ -177,7 +177,7 @@ fn describe_operations(
 ) -> impl Iterator<Item = Value> {
     call.operations.iter().zip(outcomes).enumerate().map(move |(offset, (operation, &outcome))| {
         let mut entry = json!({ "index": first_index + offset as u32, "status": outcome.as_str() });
-        if let Operation::Transfer(transfer) = operation {
+        if let Some(transfer) = operation.get_debit() {
             entry["from"] = json!(transfer.from);
             entry["to"] = json!(transfer.to);
             entry["amount"] = json!(transfer.amount);
@@ -189,6 +189,18 @@ fn describe_operations(
             }
         } else if let Outcome::Opened(account) = outcome {
             entry["opened_account"] = json!(account);
+        } else if let Operation::CreateGrant { terms, .. } = *operation {
+            entry["account"] = json!(terms.account);
+            entry["grantee"] = json!(terms.grantee);
+            entry["expiry_ms"] = terms.expiry_ms.into();
+            entry["is_locked"] = terms.is_locked.into();
+            entry["reference"] =
+                json!(call.get_reference(offset).filter(|it| *it != Reference::default()));
+        } else if let Outcome::Ended(_) = outcome {
+            entry["is_ended"] = true.into();
+        }
+        if let Some(grant_id) = operation.get_grant_id().or(outcome.get_grant_id()) {
+            entry["grant_id"] = json!(grant_id);
         }
         entry
     })

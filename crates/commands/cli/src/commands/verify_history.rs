@@ -232,8 +232,9 @@ fn check_adjacent(verifier: &HistoryVerifier, height: Height) -> Result<(), Inpu
 
 impl From<TransferRecord> for TransferRow {
     fn from(record: TransferRecord) -> Self {
-        let TransferRecord { position, timestamp_ms, request, transfer, reference, outcome } =
-            record;
+        let TransferRecord {
+            position, timestamp_ms, request, transfer, reference, outcome, ..
+        } = record;
         Self {
             height: position.height,
             index: position.index,

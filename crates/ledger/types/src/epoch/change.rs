@@ -8,8 +8,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::limits::{MAX_CHANGE_ACTIONS, MAX_MEMBERS};
 use crate::{
-    BlsPublicKey, BlsSignature, Digest, Ed25519PublicKey, Ed25519Signature, GenesisRoot, Height,
-    MemberIndex, SigningDomain, TimeRepair, TransferKey, ValidatorIndex, ValidatorKeys,
+    BlsPublicKey, BlsSignature, Digest, Ed25519PublicKey, Ed25519Signature, GenesisRoot, GrantId,
+    Height, MemberIndex, SigningDomain, TimeRepair, TransferKey, ValidatorIndex, ValidatorKeys,
     ValidatorSigner, read_vector,
 };
 
@@ -130,6 +130,10 @@ pub enum Action {
         seals: Vec<u8>,
         /// The validators at the halt, by the cooperative's own records, in increasing order (rule D9).
         validators: Option<Vec<ValidatorIndex>>,
+    },
+    /// Ends a grant, also a lock, if it is still live. It needs rules version 2.
+    EndGrant {
+        grant_id: GrantId,
     },
 }
 
@@ -256,6 +260,7 @@ impl Action {
             | Self::UseSequence { member, .. }
             | Self::SetQuota(QuotaChange { member, .. }) => Some(member),
             Self::AddMember(_)
+            | Self::EndGrant { .. }
             | Self::SetSetting { .. }
             | Self::SetRulesVersion { .. }
             | Self::SwitchCircuit

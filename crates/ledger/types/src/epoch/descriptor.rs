@@ -9,8 +9,8 @@ use crate::limits::{
 };
 use crate::{
     Action, Authority, BlsPublicKey, ChangeError, ChangeProposal, Digest, Ed25519PublicKey, Epoch,
-    GenesisDescriptor, LedgerClock, MemberIndex, NewKey, NewMember, NewValidatorKey, Rules,
-    Setting, ValidatorIndex, compute_quorum,
+    GenesisDescriptor, LedgerClock, MemberIndex, NewKey, NewMember, NewValidatorKey, Operation,
+    Rules, Setting, ValidatorIndex, compute_quorum,
 };
 
 /// Each seal pauses ordering, so all members together regain one change of their own keys per
@@ -281,6 +281,11 @@ impl EpochDescriptor {
                 record.sequence += 1;
             }
             Action::SetQuota(change) => change.check(self.members.len())?,
+            Action::EndGrant { grant_id } => {
+                let required = Operation::EndGrant(grant_id).get_rules_version();
+                let rules = Rules::find(self.rules_version);
+                rules.and_then(|rules| rules.check_active(required)).map_err(ChangeError::Rules)?;
+            }
             Action::SetSetting { setting, value } => {
                 if !setting.get_range().contains(&value) {
                     return Err(ChangeError::Setting { setting, value });

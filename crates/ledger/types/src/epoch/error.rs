@@ -103,6 +103,8 @@ pub enum ChangeError {
     RulesVersion { actual: u16, current: u16 },
     #[error("{0}; add --switch-circuit")]
     RulesCircuit(RulesError),
+    #[error(transparent)]
+    Rules(RulesError),
     #[error("a restart is installed on stopped validators; a running ledger does not order it")]
     Restart,
 }
@@ -140,6 +142,7 @@ impl ChangeError {
             | Setting { .. }
             | RulesVersion { .. }
             | RulesCircuit(_)
+            | Rules(_)
             | TooManyRemovals { .. }
             | Restart => false,
         }

@@ -78,6 +78,7 @@ impl Seal {
             | Action::RemoveMember { .. }
             | Action::SetFrozen { .. }
             | Action::UseSequence { .. }
+            | Action::EndGrant { .. }
             | Action::SetQuota(_) => true,
             Action::SetSetting { .. }
             | Action::SetRulesVersion { .. }
@@ -243,7 +244,7 @@ impl CertifiedSeal {
                     && (self.seal.changes.len(), self.seal.leader) == (1, ValidatorIndex(0))
             }
             None => {
-                let batch = Batch { requests: Vec::new(), seal: Some(self.seal.clone()) };
+                let batch = Batch::from_seal(self.seal.clone());
                 header.is_seal && header.batch_digest == batch.compute_digest()
             }
         };

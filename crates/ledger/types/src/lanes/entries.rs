@@ -1,12 +1,17 @@
 //! What a batch contributes to each chain.
 
+use std::io;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    AccountOwners, Batch, CallView, ContentDigest, ExecutedRequest, FinalizedBatch, KeyDigest,
-    Lane, LaneError, MemberIndex, Outcome, Reference, RequestId, RequestKey, TextReference,
-    Transfer,
+    AccountOwners, Batch, CallView, ContentDigest, ExecutedRequest, FinalizedBatch, Grant, GrantId,
+    KeyDigest, Lane, LaneError, MemberIndex, Operation, Outcome, Reference, RequestId, RequestKey,
+    TextReference, Transfer, Verdict,
 };
+
+/// Set in the encoded index of a [`FeedTransfer`] if a [`GrantEvent`] ends it.
+const GRANT_MARKER: u32 = 1 << 31;
 
 /// The calls of one request that have an idempotency key.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -25,17 +30,59 @@ pub struct KeyedCall {
     pub annotation: Vec<u8>,
 }
 
-/// A transfer that the feed's member signed, or that credited one of its accounts.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+/// A transfer that the feed's member signed, that credited one of its accounts, or that one of its
+/// grants permitted. Or the creation or end of a grant of which it is the owner or the grantee.
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct FeedTransfer {
     /// Index within the batch.
     pub index: u32,
     pub request: RequestKey,
+    /// For a creation or an end, the amount 0 from and to the grant's account.
     pub transfer: Transfer,
     pub text_reference: Option<TextReference>,
     pub outcome: Outcome,
     /// The owner of `transfer.to`, if the transfer was applied.
     pub payee: Option<MemberIndex>,
+    pub grant: Option<GrantEvent>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum GrantEvent {
+    /// The grant permitted the transfer, which may still have failed.
+    Debit(GrantId),
+    /// Only the signer sees it, or any member could write into the feed of an id's owner.
+    DeniedDebit(GrantId),
+    /// Also a renewal.
+    Created(Grant),
+    Ended(Grant),
+}
+
+impl GrantEvent {
+    pub fn get_grant_id(self) -> GrantId {
+        match self {
+            Self::Debit(id) | Self::DeniedDebit(id) => id,
+            Self::Created(grant) | Self::Ended(grant) => grant.id,
+        }
+    }
+}
+
+impl BorshSerialize for FeedTransfer {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let Self { index, request, transfer, text_reference, outcome, payee, grant } = self;
+        let index = index | grant.map_or(0, |_| GRANT_MARKER);
+        (index, request, transfer, text_reference, outcome, payee).serialize(writer)?;
+        grant.iter().try_for_each(|event| event.serialize(writer))
+    }
+}
+
+impl BorshDeserialize for FeedTransfer {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (index, request, transfer, text_reference, outcome, payee): (u32, _, _, _, _, _) =
+            BorshDeserialize::deserialize_reader(reader)?;
+        let grant = (index & GRANT_MARKER != 0).then(|| GrantEvent::deserialize_reader(reader));
+        let (index, grant) = (index & !GRANT_MARKER, grant.transpose()?);
+        Ok(Self { index, request, transfer, text_reference, outcome, payee, grant })
+    }
 }
 
 impl FeedTransfer {
@@ -45,13 +92,30 @@ impl FeedTransfer {
 
     /// The feed's chain holds such a transfer, but no reader lists it.
     pub fn is_placeholder(&self) -> bool {
-        crate::Operation::Transfer(self.transfer).is_placeholder()
+        self.transfer == Transfer::PLACEHOLDER && self.grant.is_none()
     }
 
-    /// The one or two members whose feeds hold the transfer.
+    /// The member whose account the transfer debits if it applies. `None` unless it is a transfer.
+    pub fn get_payer(&self) -> Option<MemberIndex> {
+        match self.grant {
+            None | Some(GrantEvent::DeniedDebit(_)) => Some(self.request.member),
+            Some(GrantEvent::Debit(id)) => Some(id.get_owner()),
+            Some(GrantEvent::Created(_) | GrantEvent::Ended(_)) => None,
+        }
+    }
+
+    /// The up to three members whose feeds hold the entry.
     pub fn iterate_members(&self) -> impl Iterator<Item = MemberIndex> + use<> {
         let signer = self.request.member;
-        std::iter::once(signer).chain(self.payee.filter(|&payee| payee != signer))
+        let (owner, recipient) = match self.grant {
+            None | Some(GrantEvent::DeniedDebit(_)) => (None, self.payee),
+            Some(GrantEvent::Debit(id)) => (Some(id.get_owner()), self.payee),
+            Some(GrantEvent::Created(grant) | GrantEvent::Ended(grant)) => {
+                (Some(grant.id.get_owner()), Some(grant.terms.grantee))
+            }
+        };
+        let recipient = recipient.filter(|&member| member != signer && Some(member) != owner);
+        std::iter::once(signer).chain(owner.filter(|&owner| owner != signer)).chain(recipient)
     }
 }
 
@@ -92,8 +156,8 @@ pub(super) fn iterate_keyed_requests(
 }
 
 impl Batch {
-    /// Calls `visit` with each transfer, rejected ones included, or only with those in the feed of
-    /// `member`.
+    /// Calls `visit` with each entry of any feed, or only with those in the feed of `member`.
+    /// `outcomes` come from [`Self::derive_outcomes`].
     pub fn visit_transfers(
         &self,
         outcomes: &[Outcome],
@@ -104,22 +168,56 @@ impl Batch {
         let payees = self.collect_payees(outcomes, owners)?;
         for ExecutedRequest { request, first_index, outcomes } in self.iterate_executed(outcomes) {
             for (offset, operation) in request.operations.iter().enumerate() {
-                let payee = payees[first_index as usize + offset];
-                if member.is_none_or(|member| member == request.key.member || Some(member) == payee)
-                    && let Some(&transfer) = operation.as_transfer()
+                let index = first_index + offset as u32;
+                let Some((transfer, grant)) = self.describe_operation(index, operation) else {
+                    continue;
+                };
+                let mut entry = FeedTransfer {
+                    index,
+                    request: request.key,
+                    transfer,
+                    text_reference: None,
+                    outcome: outcomes[offset],
+                    payee: payees[index as usize],
+                    grant,
+                };
+                if member.is_none_or(|member| entry.iterate_members().any(|party| party == member))
                 {
-                    visit(FeedTransfer {
-                        index: first_index + offset as u32,
-                        request: request.key,
-                        transfer,
-                        text_reference: request.get_text_reference(offset).cloned(),
-                        outcome: outcomes[offset],
-                        payee,
-                    });
+                    entry.text_reference = request.get_text_reference(offset).cloned();
+                    visit(entry);
                 }
             }
         }
         Ok(())
+    }
+
+    /// What a feed holds of `operation`, which is at `index`.
+    #[inline]
+    fn describe_operation(
+        &self,
+        index: u32,
+        operation: &Operation,
+    ) -> Option<(Transfer, Option<GrantEvent>)> {
+        let get_verdict = || self.get_grant_decisions()?.get_verdict(index).copied();
+        match *operation {
+            Operation::Transfer(transfer) => Some((transfer, None)),
+            Operation::OpenAccount => None,
+            Operation::DelegatedTransfer { transfer, grant_id } => match get_verdict() {
+                None => Some((transfer, Some(GrantEvent::Debit(grant_id)))),
+                Some(_) => Some((transfer, Some(GrantEvent::DeniedDebit(grant_id)))),
+            },
+            Operation::CreateGrant { .. } | Operation::EndGrant(_) => {
+                let (account, event) = match get_verdict()? {
+                    Verdict::Granted(grant) => (grant.terms.account, GrantEvent::Created(grant)),
+                    Verdict::Ended(grant) => (grant.terms.account, GrantEvent::Ended(grant)),
+                    Verdict::Denied(_) => return None,
+                };
+                let reference = operation.get_numeric_reference().unwrap_or(0);
+                let transfer =
+                    Transfer { from: account, to: account, reference, ..Transfer::default() };
+                Some((transfer, Some(event)))
+            }
+        }
     }
 
     /// For each operation, the owner of the account that it credited.
@@ -131,7 +229,7 @@ impl Batch {
         let mut accounts = Vec::with_capacity(outcomes.len());
         for ExecutedRequest { request, outcomes, .. } in self.iterate_executed(outcomes) {
             accounts.extend(request.operations.iter().zip(outcomes).map(|(operation, outcome)| {
-                Some(operation.as_transfer().filter(|_| outcome.is_payment())?.to)
+                Some(operation.get_debit().filter(|_| outcome.is_payment())?.to)
             }));
         }
         // A loop of its own lets the cache misses of the look-ups overlap.
@@ -151,8 +249,9 @@ impl FinalizedBatch {
         owners: &AccountOwners,
     ) -> Result<Vec<FeedTransfer>, LaneError> {
         let mut entries = Vec::new();
-        self.batch
-            .visit_transfers(&self.outcomes, owners, Some(member), |entry| entries.push(entry))?;
+        self.batch.visit_transfers(&self.derive_outcomes(), owners, Some(member), |entry| {
+            entries.push(entry)
+        })?;
         Ok(entries)
     }
 }

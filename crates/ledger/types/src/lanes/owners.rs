@@ -1,6 +1,6 @@
 //! The owner of each account, which decides the feed that an incoming transfer belongs to.
 
-use crate::{AccountId, Batch, LaneError, MemberIndex, Outcome};
+use crate::{AccountId, Batch, LaneError, MemberIndex, RowOutcome};
 
 /// No member has this index.
 const UNKNOWN: MemberIndex = MemberIndex(u16::MAX);
@@ -21,12 +21,11 @@ impl AccountOwners {
     }
 
     /// Records the accounts that `batch` opened. `outcomes` must be proved or certified.
-    pub fn record_opened(&mut self, batch: &Batch, outcomes: &[Outcome]) {
-        for executed in batch.iterate_executed(outcomes) {
-            for outcome in executed.outcomes {
-                if let Outcome::Opened(account) = *outcome {
-                    self.set_owner(account, executed.request.key.member);
-                }
+    pub fn record_opened(&mut self, batch: &Batch, outcomes: &[RowOutcome]) {
+        let rows = batch.requests.iter().flat_map(|signed| signed.request.iterate_operations());
+        for (row, outcome) in rows.zip(outcomes) {
+            if let RowOutcome::Opened(account) = *outcome {
+                self.set_owner(account, row.member);
             }
         }
     }

@@ -10,7 +10,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use crate::limits::MAX_EXPIRY_MS;
 use crate::{
     AccountOwners, Batch, BatchId, Digest, Epoch, FinalityCertificate, FinalityHeader,
-    FinalizedBatch, Height, LaneError, LaneTable, Outcome, Round, StateRoot,
+    FinalizedBatch, Height, LaneError, LaneTable, Round, RowOutcome, StateRoot,
 };
 
 /// The first batch in each period of this length is a checkpoint.
@@ -60,10 +60,12 @@ pub struct ProvedBatch<'a> {
     pub timestamp_ms: u64,
     pub batch: &'a Batch,
     pub batch_digest: Digest,
-    pub outcomes: &'a [Outcome],
+    pub outcomes: &'a [RowOutcome],
     pub state_root: StateRoot,
     pub receipt_root: Digest,
     pub history_root: Option<Digest>,
+    /// The root of the grant table after the batch.
+    pub grant_root: Option<Digest>,
 }
 
 impl LaneState {
@@ -109,6 +111,7 @@ impl LaneState {
             history_root: proved.history_root,
             epoch: proved.epoch,
             is_seal: proved.batch.seal.is_some(),
+            grant_root: proved.grant_root,
         };
         owners.record_opened(proved.batch, proved.outcomes);
         if version == HeaderVersion::V2
@@ -137,7 +140,7 @@ impl LaneState {
         mut self,
         header: &FinalityHeader,
         batch: &Batch,
-        outcomes: &[Outcome],
+        outcomes: &[RowOutcome],
         owners: &AccountOwners,
     ) -> Result<Self, LaneError> {
         self.header = *header;
@@ -168,7 +171,7 @@ impl FinalizedBatch {
     pub fn new(
         certificate: FinalityCertificate,
         batch: Arc<Batch>,
-        outcomes: Vec<Outcome>,
+        outcomes: Vec<RowOutcome>,
         parent: &Arc<LaneState>,
     ) -> Self {
         let checkpoint = certificate.statement.is_checkpoint().then(|| parent.clone());

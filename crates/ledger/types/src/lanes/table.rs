@@ -11,7 +11,7 @@ use crate::limits::MAX_MEMBERS;
 use crate::merkle::{MerklePath, MerkleTree};
 use crate::{
     AccountOwners, Batch, Digest, ExecutedRequest, FinalityHeader, Height, Lane, LaneError,
-    MemberIndex, Outcome, append_encoding, read_vector,
+    MemberIndex, RowOutcome, append_encoding, read_vector,
 };
 
 const CHAINS_PER_MEMBER: usize = 3;
@@ -98,10 +98,10 @@ impl LaneTable {
         &mut self,
         header: &FinalityHeader,
         batch: &Batch,
-        outcomes: &[Outcome],
+        outcomes: &[RowOutcome],
         owners: &AccountOwners,
     ) -> Result<(), LaneError> {
-        let mut links = Vec::new();
+        let (mut links, outcomes) = (Vec::new(), &batch.derive_outcomes(outcomes));
         let has_keys = |executed: &ExecutedRequest| executed.request.get_key_lane().is_some();
         let requests: Vec<_> = batch.iterate_executed(outcomes).filter(has_keys).collect();
         for (member, lane, keyed) in iterate_keyed_requests(&requests) {

@@ -29,12 +29,13 @@ impl Chain {
         let sign = |request| SignedRequest { request, signature: Default::default() };
         let batch = Batch::new(requests.into_iter().map(sign).collect());
         let execute = |operation: MemberOperation| match operation.operation {
-            Operation::Transfer(_) => Outcome::Applied,
-            Operation::OpenAccount => Outcome::Opened(AccountId(4)),
+            RowOperation::Transfer(_) => RowOutcome::Applied,
+            RowOperation::OpenAccount => RowOutcome::Opened(AccountId(4)),
         };
         let outcomes: Vec<_> = batch.collect_operations().into_iter().map(execute).collect();
         let receipts = ReceiptTree::new(GenesisRoot::default(), &batch, &outcomes).unwrap();
         let proved = ProvedBatch {
+            grant_root: None,
             epoch: Default::default(),
             batch_id: BatchId::default(),
             round: Round(0),
@@ -78,7 +79,8 @@ impl Chain {
 
     fn build_key_page(&self, member: MemberIndex, after: usize) -> KeyPage {
         self.build_page(ChainIndex::from_lane(member, Lane::Keys), after, |finalized| {
-            let requests = finalized.batch.iterate_executed(&finalized.outcomes);
+            let outcomes = finalized.derive_outcomes();
+            let requests = finalized.batch.iterate_executed(&outcomes);
             let own = requests.filter(|executed| executed.request.key.member == member);
             own.filter_map(|executed| Some(executed.collect_keyed_calls()?.1)).collect()
         })

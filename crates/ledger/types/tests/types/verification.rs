@@ -313,7 +313,7 @@ fn receipt_verifies_only_with_its_own_outcome_and_position() {
     let fixture = Fixture::new(1);
     let requests = (0..5).map(|id| fixture.sign_request(0, id, vec![Operation::OpenAccount; 2]));
     let batch = Batch::new(requests.collect());
-    let outcomes: Vec<_> = (0..10).map(|id| Outcome::Opened(AccountId(id))).collect();
+    let outcomes: Vec<_> = (0..10).map(|id| RowOutcome::Opened(AccountId(id))).collect();
     let genesis_root = fixture.committee.genesis_root();
     assert!(ReceiptTree::new(genesis_root, &batch, &outcomes[1..]).is_none());
     let tree = ReceiptTree::new(genesis_root, &batch, &outcomes).unwrap();

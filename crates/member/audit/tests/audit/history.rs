@@ -9,9 +9,9 @@ use silverbrook_types::limits::{KEY_WINDOW_MS, MAX_EXPIRY_MS};
 use silverbrook_types::{
     Account, AccountId, AccountOwners, Amount, Batch, BatchError, Call, CallHeader, Committee,
     Digest, EpochHistory, FinalityCertificate, FinalizedBatch, HeaderVersion, Height, KeyDigest,
-    Lane, LaneError, LaneState, LaneTable, Member, MemberIndex, Operation, Outcome, ProvedBatch,
-    Request, RequestError, RequestExtension, RequestId, RequestKey, Salt, SignedRequest, StateRoot,
-    Transfer, TransferKey, ValidatorKeys,
+    Lane, LaneError, LaneState, LaneTable, Member, MemberIndex, Operation, ProvedBatch, Request,
+    RequestError, RequestExtension, RequestId, RequestKey, RowOutcome, Salt, SignedRequest,
+    StateRoot, Transfer, TransferKey, ValidatorKeys,
 };
 
 const EXPIRY_MS: u64 = 5_000;
@@ -70,6 +70,7 @@ impl History {
         self.state.apply_outcomes(&operations, &outcomes).unwrap();
         let genesis = FinalityCertificate::genesis(&self.committee).into_inner();
         let proved = ProvedBatch {
+            grant_root: None,
             epoch: Default::default(),
             batch_id: genesis.statement.batch_id,
             round: genesis.statement.round,
@@ -129,7 +130,7 @@ fn honest_history_with_a_rejection_and_a_reused_expired_id_replays_to_its_root()
     history.append_batch(100, requests.into());
     history.append_batch(200, Vec::new());
     history.append_batch(EXPIRY_MS + 1, vec![history.sign_transfer(30, 5, EXPIRY_MS + 1)]);
-    assert_eq!(history.batches[0].outcomes, [Outcome::Applied, Outcome::InsufficientFunds]);
+    assert_eq!(history.batches[0].outcomes, [RowOutcome::Applied, RowOutcome::InsufficientFunds]);
     assert_eq!(history.verify_batches(), Ok(Some(create_state([65, 135]).root())));
 }
 
@@ -193,7 +194,7 @@ fn request_repeated_under_an_earlier_timestamp_is_detected() {
 fn false_rejection_with_a_matching_state_root_is_detected() {
     let mut history = History::new();
     history.append_batch(100, vec![history.sign_transfer(1, 30, EXPIRY_MS)]);
-    let (certified, replayed) = (Outcome::InsufficientFunds, Outcome::Applied);
+    let (certified, replayed) = (RowOutcome::InsufficientFunds, RowOutcome::Applied);
     history.batches[0].outcomes = vec![certified];
     history.batches[0].certificate.statement.state_root = History::new().state.root();
     history.expect_violation(1, RuleViolation::Outcome { index: 0, certified, replayed });

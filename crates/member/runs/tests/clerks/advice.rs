@@ -64,7 +64,7 @@ impl Clerk<'_> {
 
     /// Starts without a key, and gives `new_key` if the advice asks for one.
     pub async fn pay_call(&mut self, call: &Call, new_key: &str) -> Result<(), String> {
-        let (payer, mut flags) = (call.operations[0].as_transfer().unwrap().from.0, String::new());
+        let (payer, mut flags) = (call.operations[0].get_debit().unwrap().from.0, String::new());
         for _ in 0..MAX_ATTEMPTS {
             let key = flags.split(' ').find_map(|flag| flag.strip_prefix("--key="));
             let refusal = match self.host.send_transfer_with_flags(call, key, &flags).await {

@@ -427,6 +427,7 @@ impl LedgerState {
             let operations = request.iterate_operations().collect_vec();
             let outcomes = compute_outcomes(&self.accounts, &operations).unwrap();
             self.accounts.apply_outcomes(&operations, &outcomes).unwrap();
+            let outcomes = outcomes.into_iter().map(Into::into).collect_vec();
             let executed = ExecutedRequest {
                 request,
                 first_index: transfers.len() as u32,
@@ -436,7 +437,7 @@ impl LedgerState {
             for (offset, (operation, &outcome)) in
                 request.operations.iter().zip(&outcomes).enumerate()
             {
-                let transfer = *operation.as_transfer().unwrap();
+                let transfer = *operation.get_debit().unwrap();
                 transfers.push(FeedTransfer {
                     index: transfers.len() as u32,
                     request: request.key,
@@ -444,6 +445,7 @@ impl LedgerState {
                     text_reference: request.get_text_reference(offset).cloned(),
                     outcome,
                     payee: None,
+                    grant: None,
                 });
             }
         }

@@ -13,7 +13,7 @@ use std::sync::OnceLock;
 
 use silverbrook_stark::{Parameters, VerifyError, VerifyingKey};
 pub use silverbrook_tables::{OperationsDigest, PublicValues, SizeClass, StatementError};
-use silverbrook_types::{MemberOperation, Outcome, Transition};
+use silverbrook_types::{MemberOperation, RowOutcome, Transition};
 
 pub use self::tables::{BatchTable, HashColumns, TreeColumns, distribute_public_values};
 
@@ -39,7 +39,7 @@ pub enum BatchError {
 pub fn verify_batch(
     transition: &Transition,
     operations: &[MemberOperation],
-    outcomes: &[Outcome],
+    outcomes: &[RowOutcome],
     proof: &[u8],
 ) -> Result<(), BatchError> {
     let operations_digest = OperationsDigest::compute(operations, outcomes)?;

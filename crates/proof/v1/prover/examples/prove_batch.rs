@@ -16,7 +16,7 @@ use silverbrook_prover::{MemoryTraces, prove_batch};
 use silverbrook_state::State;
 use silverbrook_types::limits::MAX_BATCH_OPERATIONS;
 use silverbrook_types::{
-    Account, AccountId, Amount, GenesisRoot, Height, MemberIndex, MemberOperation, Operation,
+    Account, AccountId, Amount, GenesisRoot, Height, MemberIndex, MemberOperation, RowOperation,
     Transfer,
 };
 
@@ -80,7 +80,7 @@ impl Traffic {
             let (from, to) = (self.draw_account(), self.draw_account());
             let amount = Amount(self.generator.random_range(1..1000));
             let operation =
-                Operation::Transfer(Transfer { from, to, amount, ..Transfer::default() });
+                RowOperation::Transfer(Transfer { from, to, amount, ..Transfer::default() });
             MemberOperation { member: get_owner(from.0), operation }
         };
         (0..count).map(draw_transfer).collect()

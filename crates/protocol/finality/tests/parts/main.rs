@@ -34,7 +34,7 @@ fn create_store() -> CertificateStore {
 
 fn create_finality() -> Finality {
     let genesis = LaneState { header: create_header(0), table: Default::default() };
-    Finality::new(Default::default(), genesis, None, Default::default())
+    Finality::new(Default::default(), genesis, None, Default::default(), Default::default())
 }
 
 fn create_proof_system() -> MockProofSystem {

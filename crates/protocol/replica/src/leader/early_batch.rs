@@ -56,6 +56,7 @@ impl EarlyBatch {
             && self.batch.parent == view.batches.get_tip().id
             && view.now.unix_ms < self.batch.timestamp_ms + view.settings.leader_timeout_ms
             && !view.history.has_duplicate(&self.batch)
+            && view.grants.has_valid_decisions(&view.context.members, &self.batch)
             && signers
                 .all(|member| view.context.members.accepts_requests_of(previous_members, member))
     }

@@ -1,6 +1,6 @@
 //! Sends a valid STARK with a statement that it does not prove.
 
-use silverbrook_types::{BatchProof, Outcome, Transition};
+use silverbrook_types::{BatchProof, RowOutcome, Transition};
 
 use super::Strategy;
 use crate::attacker::Attacker;
@@ -19,7 +19,7 @@ impl Strategy for ForeignProofs {
             }
             1 => BatchProof { stark: earlier.stark, ..proof },
             2 => BatchProof {
-                outcomes: vec![Outcome::InsufficientFunds; proof.outcomes.len()],
+                outcomes: vec![RowOutcome::InsufficientFunds; proof.outcomes.len()],
                 ..proof
             },
             _ => {

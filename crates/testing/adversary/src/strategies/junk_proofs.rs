@@ -2,7 +2,7 @@
 //! fills its links with a junk proof for the newest batch.
 
 use silverbrook_replica::Message;
-use silverbrook_types::{BatchId, BatchProof, Outcome};
+use silverbrook_types::{BatchId, BatchProof, RowOutcome};
 
 use super::Strategy;
 use crate::attacker::Attacker;
@@ -41,7 +41,7 @@ impl JunkProofs {
         let mut proof = BatchProof {
             batch_id: batch.id,
             batch_digest: batch.batch_digest,
-            outcomes: vec![Outcome::Applied; batch.batch.count_operations()],
+            outcomes: vec![RowOutcome::Applied; batch.batch.count_operations()],
             ..template.value.clone()
         };
         proof.transition.height = batch.height;

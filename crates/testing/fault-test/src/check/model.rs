@@ -4,7 +4,7 @@ use silverbrook_api::AccountTable;
 use silverbrook_reference_ledger::ReferenceLedger;
 use silverbrook_types::{Account, AccountId, Outcome, Request};
 
-pub struct Model(ReferenceLedger);
+pub struct Model(pub ReferenceLedger);
 
 impl Model {
     pub fn new(table: &AccountTable) -> Self {
@@ -21,6 +21,7 @@ impl Model {
     }
 
     pub fn execute_request(&mut self, request: &Request) -> Vec<Outcome> {
-        self.0.execute_operations(&request.iterate_operations().collect::<Vec<_>>())
+        let outcomes = self.0.execute_operations(&request.iterate_operations().collect::<Vec<_>>());
+        outcomes.into_iter().map(Outcome::from).collect()
     }
 }

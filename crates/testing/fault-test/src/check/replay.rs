@@ -31,7 +31,7 @@ pub fn check_by_replay(
     for (header_index, header) in headers.iter().enumerate() {
         let height = header.height;
         let link = record.seals.iter().find(|link| header.is_seal && link.header() == header);
-        let mut batch = Batch { requests: Vec::new(), seal: link.map(|link| link.seal.clone()) };
+        let mut batch = Batch { seal: link.map(|link| link.seal.clone()), ..Batch::default() };
         for (&index, receipt) in batches.remove(&height).unwrap_or_default() {
             let signed = &record.requests[index].signed;
             let (actual, expected) =

@@ -98,12 +98,13 @@ impl Ledger {
 
     fn finalize_request(&mut self, request_index: usize) {
         let request = &self.record.requests[request_index].signed.request;
-        let outcomes = self.model.execute_request(request);
+        let rows: Vec<_> = request.iterate_operations().collect();
+        let outcomes = self.model.0.execute_operations(&rows);
         self.finalize_outcomes(request_index, &outcomes);
     }
 
     /// A quorum certifies `outcomes` and the model's state, right or wrong.
-    fn finalize_outcomes(&mut self, request_index: usize, outcomes: &[Outcome]) {
+    fn finalize_outcomes(&mut self, request_index: usize, outcomes: &[RowOutcome]) {
         let batch = Batch::new(vec![self.record.requests[request_index].signed.clone()]);
         let tree = ReceiptTree::new(self.committee.genesis_root(), &batch, outcomes).unwrap();
         let (parent, table) = (self.get_head(), self.model.build_table());
@@ -251,10 +252,10 @@ fn finality_or_silence_without_a_quorum_breaks_p5() {
 fn certified_wrong_outcome_or_state_breaks_p6() {
     expect_ledger_violation(Promise::P6, "replay gives [NotOwner]", |ledger| {
         ledger.add_request(3, 7, create_transfer(0, 3, 5, false));
-        ledger.finalize_outcomes(3, &[Outcome::Applied]);
+        ledger.finalize_outcomes(3, &[RowOutcome::Applied]);
     });
     expect_ledger_violation(Promise::P6, "state root of height 3", |ledger| {
-        ledger.finalize_outcomes(2, &[Outcome::Applied]);
+        ledger.finalize_outcomes(2, &[RowOutcome::Applied]);
     });
 }
 
@@ -306,7 +307,7 @@ fn model_reverts_a_failed_group_and_enforces_the_quota() {
     ];
     let outcomes =
         model.execute_request(&Request { operations, ..record.requests[0].signed.request.clone() });
-    use Outcome::*;
+    use silverbrook_types::Outcome::*;
     assert_eq!(
         outcomes,
         [LinkedFailed, InsufficientFunds, Opened(AccountId(4)), QuotaExceeded, Applied]

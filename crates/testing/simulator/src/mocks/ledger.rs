@@ -2,7 +2,7 @@
 
 use silverbrook_reference_ledger::ReferenceLedger;
 use silverbrook_types::{
-    Account, AccountOwners, Amount, Batch, Digest, MemberIndex, Outcome, StateRoot,
+    Account, AccountOwners, Amount, Batch, Digest, MemberIndex, RowOutcome, StateRoot,
 };
 
 /// Member `i` owns the accounts from `i * ACCOUNTS_PER_MEMBER` on.
@@ -35,7 +35,7 @@ impl Ledger {
         self.iterate_balances().sum::<u64>() == OPENING_BALANCE * self.0.accounts.len() as u64
     }
 
-    pub fn execute_batch(&mut self, batch: &Batch) -> Vec<Outcome> {
+    pub fn execute_batch(&mut self, batch: &Batch) -> Vec<RowOutcome> {
         self.0.execute_operations(&batch.collect_operations())
     }
 

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use silverbrook_replica::{BatchCost, ProofSystem, ProveTask};
 use silverbrook_types::{
-    Batch, BatchProof, Digest, Epoch, GenesisRoot, HistoryLeaf, MemberOperation, Outcome,
+    Batch, BatchProof, Digest, Epoch, GenesisRoot, HistoryLeaf, MemberOperation, RowOutcome,
     StateRoot, Transition,
 };
 
@@ -25,7 +25,7 @@ pub struct ProofOracle {
     genesis_root: GenesisRoot,
     model: ProverModel,
     ledgers: HashMap<StateRoot, Ledger>,
-    results: HashMap<(StateRoot, Digest), (StateRoot, Vec<Outcome>)>,
+    results: HashMap<(StateRoot, Digest), (StateRoot, Vec<RowOutcome>)>,
 }
 
 impl ProofSystem for MockProofSystem {
@@ -97,7 +97,7 @@ impl ProofOracle {
 fn compute_tag(
     transition: &Transition,
     operations: &[MemberOperation],
-    outcomes: &[Outcome],
+    outcomes: &[RowOutcome],
 ) -> Digest {
     let operations: Vec<_> =
         operations.iter().map(|signed| (signed.member, signed.operation)).collect();

@@ -39,16 +39,18 @@ pub(super) async fn get_request(
         api.find_first_request(key).await?.ok_or_else(|| create_unknown_request_error(key))?;
     let (earlier, rest) = finalized.batch.requests.split_at(request_index);
     let first_index: usize = earlier.iter().map(|signed| signed.request.operations.len()).sum();
-    let results = rest[0].request.operations.iter().zip(&finalized.outcomes[first_index..]);
+    let outcomes = finalized.derive_outcomes();
+    let results = rest[0].request.operations.iter().zip(&outcomes[first_index..]);
     let operations =
         results.zip(first_index as u32..).map(|((operation, &outcome), index)| OperationRecord {
             index,
             status: outcome.as_str().into(),
-            transfer: operation.as_transfer().map(|&transfer| {
+            transfer: operation.get_debit().map(|&transfer| {
                 let text = rest[0].request.get_text_reference(index as usize - first_index);
                 TransferFields::new(transfer, &Reference::new(transfer.reference, text))
             }),
             opened_account: if let Outcome::Opened(id) = outcome { Some(id) } else { None },
+            grant_id: operation.get_grant_id().or(outcome.get_grant_id()),
         });
     let (height, timestamp_ms) = (finalized.header().height, finalized.header().timestamp_ms);
     let (expiry_ms, operations) = (rest[0].request.expiry_ms, operations.collect());

@@ -42,7 +42,7 @@ fn prove_heights(handles: &Handles, heights: Range<Height>) -> Result<(), NodeEr
     let previous_height = heights.start.previous();
     let mut state = match snapshot {
         // The batch at `height` may be lost too. The loop checks the root of the next height.
-        Some(Snapshot { height, accounts, quotas }) if height == previous_height => {
+        Some(Snapshot { height, accounts, quotas, .. }) if height == previous_height => {
             State::new(accounts, quotas)
                 .map_err(|error| NodeError::State { height, reason: error.to_string() })?
         }

@@ -11,7 +11,7 @@ use silverbrook_peers::TokenBucket;
 use silverbrook_replica::ProveTask;
 use silverbrook_state::{LazyState, State, Undo};
 use silverbrook_types::{
-    ChainBatch, Digest, FinalityHeader, FinalizedBatch, GenesisRoot, Height, Outcome,
+    ChainBatch, Digest, FinalityHeader, FinalizedBatch, GenesisRoot, Height, RowOutcome,
 };
 
 use crate::NodeError;
@@ -35,7 +35,7 @@ pub(super) struct Speculation {
 
 struct ExecutedBatch {
     batch_digest: Digest,
-    outcomes: Vec<Outcome>,
+    outcomes: Vec<RowOutcome>,
     /// `None` if the batch was executed without hashing.
     witness: Option<Arc<Witness>>,
     undo: Undo,
@@ -207,6 +207,7 @@ mod tests {
             lanes: None,
             epoch: Default::default(),
             is_seal: false,
+            grant_root: None,
             history_root: None,
         }
     }

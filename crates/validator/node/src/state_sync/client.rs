@@ -11,7 +11,7 @@ use silverbrook_state::{LazyState, State};
 use silverbrook_storage::{StagedHistory, Storage};
 use silverbrook_types::limits::MAX_EXPIRY_MS;
 use silverbrook_types::{
-    EpochHistory, FinalityCertificate, FinalityHeader, Height, ValidatorIndex,
+    EpochHistory, FinalityCertificate, FinalityHeader, GrantTable, Height, ValidatorIndex,
 };
 
 use super::protocol::{Offer, Request, Response, SyncError, Transport};
@@ -39,8 +39,8 @@ pub(super) struct Client<'a> {
     pub max_account_count: u32,
 }
 
-/// The accounts from which a sync starts, and the header that certifies them.
-pub(super) type BaseState = (State, FinalityHeader);
+/// The accounts and grants from which a sync starts, and the header that certifies them.
+pub(super) type BaseState = (State, GrantTable, FinalityHeader);
 
 impl Client<'_> {
     /// Installs history and a snapshot up to the best aggregate that peers offer, and returns that
@@ -60,7 +60,7 @@ impl Client<'_> {
         tracing::info!(from = %own_height, to = %target.height, "state sync started");
 
         offers.sort_by_key(|(_, offer)| Reverse(offer.snapshot.statement.height));
-        let (state, base) = match self.fetch_newer_snapshot(&offers, own_height)? {
+        let (state, mut grants, base) = match self.fetch_newer_snapshot(&offers, own_height)? {
             Some(fetched) => fetched,
             None => get_own_state().ok_or(SyncError::Stopped)?,
         };
@@ -69,11 +69,16 @@ impl Client<'_> {
         }
         // The own history already holds the part of the window that is at or below `own_height`.
         let first_height = best.window_boundary[0].statement.height.max(own_height.next());
-        let (state, staged) =
-            self.advance_state(state, base, first_height.min(base.height.next()), &target)?;
+        let (state, staged) = self.advance_state(
+            state,
+            &mut grants,
+            base,
+            first_height.min(base.height.next()),
+            &target,
+        )?;
         // Recovery ignores a snapshot above the stored history, so the second step commits both.
         let accounts = state.accounts().iter().copied();
-        self.storage.write_snapshot(target.height, state.quotas(), accounts)?;
+        self.storage.write_snapshot(target.height, state.quotas(), accounts, &grants)?;
         self.storage.install_history(staged)?;
         Ok(Some(best))
     }
@@ -127,10 +132,12 @@ impl Client<'_> {
         (self.verify_aggregate)(&offer.aggregate, &offer.certificate)
     }
 
-    /// Stages the batches from `first_height` to `target`, and applies those after `base` to `state`.
+    /// Stages the batches from `first_height` to `target`, and applies those after `base` to `state`
+    /// and `grants`.
     fn advance_state(
         &self,
         state: State,
+        grants: &mut GrantTable,
         base: FinalityHeader,
         first_height: Height,
         target: &FinalityHeader,
@@ -145,6 +152,7 @@ impl Client<'_> {
                 return Ok(());
             }
             check_link(&std::mem::replace(&mut last, *header), header)?;
+            *grants = grants.apply_batch(header.timestamp_ms, &finalized.batch);
             apply_finalized_batch(&mut state, finalized).map_err(describe_error)
         })?;
         if last != *target {
@@ -155,6 +163,7 @@ impl Client<'_> {
         }
         let state = state.into_state();
         check_root(&state, target).map_err(describe_error)?;
+        grants.check_root(target).map_err(|error| describe_error(error.into()))?;
         Ok((state, staged))
     }
 

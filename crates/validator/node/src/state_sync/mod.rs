@@ -318,8 +318,11 @@ impl Shared {
     fn sync_state(&self, retry_factor: u32, runtime: &Handle) -> Result<(), SyncError> {
         let Handles { read_store, storage, .. } = &*self.handles;
         let started_at = Instant::now();
-        let get_own_state =
-            || read_store.read().map(|own| (own.state.clone(), own.certificate.statement));
+        let get_own_state = || {
+            read_store
+                .read()
+                .map(|own| (own.state.clone(), own.grants.clone(), own.certificate.statement))
+        };
         let offer =
             self.run_with_client(retry_factor, |client| client.sync_state(get_own_state))?;
         let Some(offer) = offer else { return Ok(()) };

@@ -5,8 +5,10 @@ use std::collections::HashMap;
 use std::time::Instant;
 
 use silverbrook_state::State;
-use silverbrook_storage::{SNAPSHOT_CHUNK_ACCOUNTS, SnapshotChunk};
-use silverbrook_types::{Account, FinalityHeader, Height, ValidatorIndex};
+use silverbrook_storage::{SNAPSHOT_CHUNK_ACCOUNTS, SNAPSHOT_CHUNK_GRANTS, SnapshotChunk};
+use silverbrook_types::{
+    Account, FinalityHeader, Grant, GrantTable, Height, MAX_GRANTS, ValidatorIndex,
+};
 
 use super::client::{BaseState, Client};
 use super::protocol::{Offer, Request, Response, SyncError};
@@ -19,13 +21,15 @@ const HEDGES_PER_TIMEOUT: u32 = 2;
 struct Download {
     header: FinalityHeader,
     accounts: Vec<Account>,
+    grants: Vec<Grant>,
+    next_index: u32,
     /// For the next chunk.
     deadline: Instant,
 }
 
 enum Progress {
     Incomplete,
-    Complete(Box<State>),
+    Complete(Box<State>, GrantTable),
     Failed,
 }
 
@@ -48,8 +52,13 @@ impl Client<'_> {
             if let Some((peer, header)) =
                 candidates.next_if(|_| downloads.is_empty() || hedge_at <= now)
             {
-                let download =
-                    Download { header, accounts: Vec::new(), deadline: now + self.timeout };
+                let download = Download {
+                    header,
+                    accounts: Vec::new(),
+                    grants: Vec::new(),
+                    next_index: 0,
+                    deadline: now + self.timeout,
+                };
                 self.transport.send_request(peer, download.get_request());
                 downloads.insert(peer, download);
                 hedge_at = now + self.timeout / HEDGES_PER_TIMEOUT;
@@ -78,7 +87,9 @@ impl Client<'_> {
             let Some(mut download) = downloads.remove(&peer) else { continue };
             let append = |chunk| download.append_chunk(chunk, self);
             match chunk.map_or(Progress::Failed, append) {
-                Progress::Complete(state) => return Ok(Some((*state, download.header))),
+                Progress::Complete(state, grants) => {
+                    return Ok(Some((*state, grants, download.header)));
+                }
                 Progress::Incomplete => {
                     download.deadline += chunk_timeout;
                     self.transport.send_request(peer, download.get_request());
@@ -99,12 +110,14 @@ impl Client<'_> {
 
 impl Download {
     fn get_request(&self) -> Request {
-        let index = (self.accounts.len() / SNAPSHOT_CHUNK_ACCOUNTS) as u32;
-        Request::Chunk { height: self.header.height, index }
+        Request::Chunk { height: self.header.height, index: self.next_index }
     }
 
     fn append_chunk(&mut self, chunk: SnapshotChunk, client: &Client) -> Progress {
-        let Some(remaining_count) = (chunk.account_count as usize).checked_sub(self.accounts.len())
+        let remaining_count = (chunk.account_count as usize).checked_sub(self.accounts.len());
+        let remaining_grant_count = (chunk.grant_count as usize).checked_sub(self.grants.len());
+        let Some((remaining_count, remaining_grant_count)) =
+            remaining_count.zip(remaining_grant_count)
         else {
             return Progress::Failed;
         };
@@ -113,15 +126,27 @@ impl Download {
             != client.epochs.get_epoch_at(self.header.height.next()).members.member_count()
             || chunk.account_count > client.max_account_count
             || chunk.accounts.len() != remaining_count.min(SNAPSHOT_CHUNK_ACCOUNTS)
+            || chunk.grant_count as usize > MAX_GRANTS
+            || chunk.grants.len() != remaining_grant_count.min(SNAPSHOT_CHUNK_GRANTS)
         {
             return Progress::Failed;
         }
         self.accounts.extend(chunk.accounts);
-        if remaining_count > SNAPSHOT_CHUNK_ACCOUNTS {
+        self.grants.extend(chunk.grants);
+        self.next_index += 1;
+        if remaining_count > SNAPSHOT_CHUNK_ACCOUNTS
+            || remaining_grant_count > SNAPSHOT_CHUNK_GRANTS
+        {
             return Progress::Incomplete;
         }
-        match State::new(std::mem::take(&mut self.accounts), chunk.quotas) {
-            Ok(state) if state.root() == self.header.state_root => Progress::Complete(state.into()),
+        let state = State::new(std::mem::take(&mut self.accounts), chunk.quotas);
+        match (state, GrantTable::from_grants(&self.grants)) {
+            (Ok(state), Some(grants))
+                if state.root() == self.header.state_root
+                    && grants.check_root(&self.header).is_ok() =>
+            {
+                Progress::Complete(state.into(), grants)
+            }
             _ => Progress::Failed,
         }
     }

@@ -112,7 +112,12 @@ impl Source {
             });
             if height.0 == snapshot_height {
                 storage
-                    .write_snapshot(height, state.quotas(), state.accounts().iter().copied())
+                    .write_snapshot(
+                        height,
+                        state.quotas(),
+                        state.accounts().iter().copied(),
+                        &Default::default(),
+                    )
                     .unwrap();
             }
         }
@@ -154,7 +159,7 @@ impl Source {
 
     fn sync(&self, storage: &Storage, peers: &[Behaviour]) -> Result<Option<Offer>, SyncError> {
         let genesis = self.epochs.get_genesis_certificate().statement;
-        let get_own_state = || Some((self.genesis_state.clone(), genesis));
+        let get_own_state = || Some((self.genesis_state.clone(), Default::default(), genesis));
         self.run_client(storage, peers, |client| client.sync_state(get_own_state))
     }
 
@@ -374,7 +379,7 @@ fn honest_snapshot_is_taken_before_a_slow_false_one_ends() {
         let client = Client { transport: &faulty_peer, max_account_count: u32::MAX, ..*client };
         client.fetch_newer_snapshot(&offers, Height(0)).unwrap()
     });
-    assert_eq!(fetched.unwrap().1.height, Height(250));
+    assert_eq!(fetched.unwrap().2.height, Height(250));
     assert!((1..SlowFaultyPeer::CHUNK_COUNT / 2).contains(&faulty_peer.served_count.get()));
 }
 

@@ -11,7 +11,7 @@ const MEMBER: MemberIndex = MemberIndex(0);
 fn sign_calls(cluster: &Cluster, id: u8, checked_height: Height, keys: &[&str]) -> SignedRequest {
     let calls = keys.iter().map(|key| {
         let mut call = Call { key: Some(KeyDigest::compute("test", key)), ..Call::default() };
-        let transfer = *create_transfer(0, 1, 1).as_transfer().unwrap();
+        let transfer = *create_transfer(0, 1, 1).get_debit().unwrap();
         call.push_transfer(transfer, key.parse().unwrap());
         call
     });

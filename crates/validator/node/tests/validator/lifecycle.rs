@@ -41,7 +41,7 @@ fn write_snapshot(cluster: &Cluster, height: Height, amount: u64) {
     let mut accounts = storage.read_snapshot(Height(0)).unwrap().unwrap().accounts;
     accounts[0].balance.0 -= amount;
     accounts[1].balance.0 += amount;
-    storage.write_snapshot(height, &[1], accounts.into_iter()).unwrap();
+    storage.write_snapshot(height, &[1], accounts.into_iter(), &Default::default()).unwrap();
 }
 
 #[test]

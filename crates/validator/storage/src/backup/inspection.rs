@@ -211,7 +211,7 @@ impl Inspection {
 
     /// The path of the snapshot from which a validator would start, unless it has the certified root.
     fn find_uncertified_snapshot(&self, ledger: LedgerId) -> Result<Option<PathBuf>> {
-        let Some(Snapshot { height, accounts, quotas }) = self.snapshot.clone() else {
+        let Some(Snapshot { height, accounts, quotas, .. }) = self.snapshot.clone() else {
             return Ok(None);
         };
         let state = State::new(accounts, quotas).ok();

@@ -1,8 +1,8 @@
 //! Index entries: which heights concern an account, a request key, a chain or a reference.
 
 use silverbrook_types::{
-    AccountId, AccountOwners, ChainIndex, FinalizedBatch, LaneError, MemberIndex, Outcome,
-    Reference, RequestKey,
+    AccountId, AccountOwners, ChainIndex, FinalizedBatch, LaneError, MemberIndex, Reference,
+    RequestKey, RowOutcome,
 };
 
 /// The bits of a key below those that give its kind. A collision costs a reader one extra batch.
@@ -76,17 +76,19 @@ pub(super) fn compute_entries(
         (Vec::new(), Vec::new(), Vec::new());
     let mut opened_count = 0;
     let mut has_transfers = Vec::new();
-    for executed in finalized.batch.iterate_executed(&finalized.outcomes) {
+    let outcomes = finalized.derive_outcomes();
+    for executed in finalized.batch.iterate_executed(&outcomes) {
         request_keys.push(compute_request_key(executed.request.key));
         if let Some((member, lane)) = executed.request.get_key_lane() {
             chain_keys.push(get_chain_key(ChainIndex::from_lane(member, lane)));
         }
-        for (operation, &outcome) in executed.request.operations.iter().zip(executed.outcomes) {
-            changes.extend(operation.list_balance_changes(outcome));
-            opened_count += i64::from(matches!(outcome, Outcome::Opened(_)));
+        let row_outcomes = &finalized.outcomes[executed.first_index as usize..];
+        for (row, &outcome) in executed.request.iterate_operations().zip(row_outcomes) {
+            changes.extend(row.operation.list_balance_changes(outcome));
+            opened_count += i64::from(matches!(outcome, RowOutcome::Opened(_)));
         }
     }
-    finalized.batch.visit_transfers(&finalized.outcomes, owners, None, |transfer| {
+    finalized.batch.visit_transfers(&outcomes, owners, None, |transfer| {
         reference_keys.extend(compute_reference_key(&transfer.get_reference()));
         for member in transfer.iterate_members().map(MemberIndex::as_usize) {
             has_transfers.resize(has_transfers.len().max(member + 1), false);

@@ -57,10 +57,13 @@ fn restore_checks_a_snapshot_without_its_own_batch_against_the_next_batch() {
     for is_certified in [true, false] {
         let source = Validator::new(&ledger, 1..61, 10);
         if !is_certified {
-            let Snapshot { height, mut accounts, quotas } =
+            let Snapshot { height, mut accounts, quotas, .. } =
                 source.storage.read_snapshot(Height(10)).unwrap().unwrap();
             accounts[0].balance.0 += 1;
-            source.storage.write_snapshot(height, &quotas, accounts.into_iter()).unwrap();
+            source
+                .storage
+                .write_snapshot(height, &quotas, accounts.into_iter(), &Default::default())
+                .unwrap();
         }
         let [backup, restored] = [(); 2].map(|()| TempDir::new().unwrap());
         update_backup(&ledger, &source, backup.path()).unwrap();
@@ -171,7 +174,10 @@ fn lost_segment_that_the_validator_has_pruned_is_a_failure() {
 fn snapshot_with_valid_checksums_and_another_state_root_fails_verification() {
     let ledger = Ledger::generate(10, 3);
     let (backup, source) = (TempDir::new().unwrap(), Validator::new(&ledger, 1..11, 10));
-    source.storage.write_snapshot(Height(10), &QUOTAS, ledger.states[2].iter().copied()).unwrap();
+    source
+        .storage
+        .write_snapshot(Height(10), &QUOTAS, ledger.states[2].iter().copied(), &Default::default())
+        .unwrap();
     update_backup(&ledger, &source, backup.path()).unwrap();
     let error = verify_backup(backup.path(), &ledger.epochs, IGNORE_PROGRESS).unwrap_err();
     assert!(error.to_string().contains("10.snapshot is damaged"), "{error}");

@@ -94,7 +94,12 @@ fn read_answers(ledger: &Ledger, data_directory: &Path) -> Answers {
     let first_height = storage.find_first_unpruned();
     let rewind_accounts = || {
         let accounts = ledger.states[finalized_height.0 as usize].clone();
-        let mut snapshot = Snapshot { height: finalized_height, accounts, quotas: QUOTAS.into() };
+        let mut snapshot = Snapshot {
+            height: finalized_height,
+            accounts,
+            quotas: QUOTAS.into(),
+            grants: Default::default(),
+        };
         while snapshot.height > first_height {
             storage.rewind_snapshot(&mut snapshot, first_height).ok()?;
         }

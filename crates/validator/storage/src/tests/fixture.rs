@@ -73,6 +73,7 @@ impl Ledger {
             }
             let genesis_root = ledger.epochs.genesis_root();
             let proved = ProvedBatch {
+                grant_root: None,
                 epoch: Default::default(),
                 batch_id: header.batch_id,
                 round: Round(height),
@@ -173,6 +174,7 @@ impl Ledger {
             Height(height),
             &QUOTAS,
             self.states[height as usize].iter().copied(),
+            &Default::default(),
         )
     }
 
@@ -286,7 +288,7 @@ fn add_calls(request: Request, height: u64) -> Request {
     let calls = request.operations.iter().zip(0u32..).map(|(&operation, index)| {
         let key = Some(KeyDigest::compute("test", &(height, index)));
         let mut call = Call { key, ..Call::default() };
-        match operation.as_transfer() {
+        match operation.get_debit() {
             Some(&transfer) => call.push_transfer(transfer, format!("RE-{index}").parse().unwrap()),
             None => call.operations.push(operation),
         }
@@ -296,21 +298,21 @@ fn add_calls(request: Request, height: u64) -> Request {
 }
 
 /// Low account ids are far busier than high ones.
-fn execute_random(rng: &mut StdRng, accounts: &mut [Account]) -> (Operation, Outcome) {
+fn execute_random(rng: &mut StdRng, accounts: &mut [Account]) -> (Operation, RowOutcome) {
     if rng.random_ratio(1, 30) {
-        return (Operation::OpenAccount, Outcome::QuotaExceeded);
+        return (Operation::OpenAccount, RowOutcome::QuotaExceeded);
     }
     let [from, to] =
         [(); 2].map(|()| (rng.random::<f64>().powi(4) * accounts.len() as f64) as usize);
     let amount = if rng.random_ratio(1, 30) { u64::MAX } else { rng.random_range(1..300) };
     let outcome = if from == to {
-        Outcome::Invalid
+        RowOutcome::Invalid
     } else if accounts[from].balance.0 < amount {
-        Outcome::InsufficientFunds
+        RowOutcome::InsufficientFunds
     } else {
         accounts[from].balance.0 -= amount;
         accounts[to].balance.0 += amount;
-        Outcome::Applied
+        RowOutcome::Applied
     };
     let (from, to) = (AccountId(from as u32), AccountId(to as u32));
     let (reference, linked) = rng.random();

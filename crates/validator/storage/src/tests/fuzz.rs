@@ -2,7 +2,7 @@
 
 use silverbrook_fuzz::{fuzz_claim, fuzz_verifier};
 use silverbrook_types::limits::MAX_BATCH_OPERATIONS;
-use silverbrook_types::{Batch, Height, Operation, Outcome, encode};
+use silverbrook_types::{Batch, Height, Operation, RowOutcome, encode};
 use tempfile::TempDir;
 
 use super::fixture::*;
@@ -28,7 +28,7 @@ fn batch_over_the_operation_limit_does_not_decode() {
     {
         signed.request.operations = vec![Operation::OpenAccount; operation_count];
         finalized.batch = Batch::new(vec![signed.clone()]).into();
-        finalized.outcomes = vec![Outcome::QuotaExceeded; operation_count];
+        finalized.outcomes = vec![RowOutcome::QuotaExceeded; operation_count];
         assert_eq!(decode_batch(&encode_batch(&finalized).unwrap()).is_some(), is_valid);
     }
 }

@@ -93,7 +93,7 @@ fn convert_entry(entry: &FeedEntry) -> TransferRecord {
     assert_eq!(payee, (outcome == Outcome::Applied).then(|| get_owner(transfer.to)));
     let (position, timestamp_ms) = (Cursor { height: entry.height, index }, entry.timestamp_ms);
     let reference = entry.transfer.get_reference();
-    TransferRecord { position, timestamp_ms, request, transfer, reference, outcome }
+    TransferRecord { position, timestamp_ms, request, transfer, reference, outcome, grant_id: None }
 }
 
 fn find_height(storage: &Storage, key: RequestKey, since_ms: u64) -> Result<Option<u64>> {
@@ -131,7 +131,8 @@ fn rewound_snapshot_has_the_accounts_of_each_earlier_height() {
     let (_directory, storage) = store_ledger(&ledger);
     for height in (0..150).map(Height) {
         let accounts = ledger.states[150].clone();
-        let mut snapshot = Snapshot { height: Height(150), accounts, quotas: vec![5] };
+        let mut snapshot =
+            Snapshot { height: Height(150), accounts, quotas: vec![5], grants: Default::default() };
         while snapshot.height > height {
             storage.rewind_snapshot(&mut snapshot, height).unwrap();
         }

@@ -300,7 +300,14 @@ fn files_above_a_restart_of_release_2_are_kept_only_for_the_present_history() {
     ledger.finalize(&storage, 1..=22);
     for height in [19, 23] {
         storage.install_proof(Height(height), &ledger.create_proof(30)).unwrap();
-        storage.write_snapshot(Height(height), &QUOTAS, ledger.states[30].iter().copied()).unwrap();
+        storage
+            .write_snapshot(
+                Height(height),
+                &QUOTAS,
+                ledger.states[30].iter().copied(),
+                &Default::default(),
+            )
+            .unwrap();
     }
     ledger.write_snapshot(&storage, 18).unwrap();
     storage.write_aggregate(Height(22), b"present").unwrap();

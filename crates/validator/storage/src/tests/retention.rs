@@ -49,11 +49,14 @@ fn snapshot_chunks_add_up_to_the_snapshot() {
     let create_account =
         |id| Account { owner: MemberIndex(1), balance: Amount(u64::MAX - id as u64) };
     let accounts: Vec<_> = (0..2 * SNAPSHOT_CHUNK_ACCOUNTS + 5).map(create_account).collect();
-    storage.write_snapshot(Height(0), &[3, 4], accounts.iter().copied()).unwrap();
+    storage
+        .write_snapshot(Height(0), &[3, 4], accounts.iter().copied(), &Default::default())
+        .unwrap();
     let read_chunk =
         |index| storage.read_snapshot_chunk(Height(0), index).unwrap().unwrap().accounts;
     assert_eq!([0, 1, 2, 3, u32::MAX].map(read_chunk).concat(), accounts);
-    let expected = Snapshot { height: Height(0), accounts, quotas: vec![3, 4] };
+    let expected =
+        Snapshot { height: Height(0), accounts, quotas: vec![3, 4], grants: Default::default() };
     assert_eq!(storage.read_snapshot(Height(0)).unwrap(), Some(expected));
     assert_eq!(storage.read_snapshot_chunk(Height(1), 0).unwrap(), None);
 }
@@ -75,14 +78,14 @@ fn evidence_is_stored_once_and_bounded_per_offender() {
 fn compact_encoding_keeps_every_outcome_and_extreme_value() {
     let (from, to) = (AccountId(u32::MAX), AccountId(0));
     let outcomes = vec![
-        Outcome::Applied,
-        Outcome::Invalid,
-        Outcome::UnknownAccount,
-        Outcome::NotOwner,
-        Outcome::InsufficientFunds,
-        Outcome::LinkedFailed,
-        Outcome::Opened(from),
-        Outcome::QuotaExceeded,
+        RowOutcome::Applied,
+        RowOutcome::Invalid,
+        RowOutcome::UnknownAccount,
+        RowOutcome::NotOwner,
+        RowOutcome::InsufficientFunds,
+        RowOutcome::LinkedFailed,
+        RowOutcome::Opened(from),
+        RowOutcome::QuotaExceeded,
     ];
     let transfers = [u64::MAX, 0, 1 << 63, 1, u64::MAX, 2].map(|reference| {
         Operation::Transfer(Transfer {

@@ -163,7 +163,7 @@ impl JournalReader<'_> {
 
 impl JournalEntry {
     fn iterate_transfers(&self) -> impl Iterator<Item = Transfer> {
-        self.request.request.operations.iter().filter_map(Operation::as_transfer).copied()
+        self.request.request.operations.iter().filter_map(Operation::get_debit).copied()
     }
 
     fn compute_checksum(&self) -> Digest {

@@ -18,9 +18,10 @@ use silverbrook_runs::{
     SavedCall, Turn, compute_call_key, explain_rejection, format_key_flag, generate_key,
 };
 use silverbrook_submitter::{IdempotencyKey, Resolution, Submission, Submitter};
+use silverbrook_types::limits::MAX_MEMBER_GRANTS;
 use silverbrook_types::{
-    AccountId, Amount, Call, MemberIndex, Operation, Outcome, Reference, SignedRequest, Transfer,
-    encode,
+    AccountId, Amount, Call, Denial, MemberIndex, Operation, Outcome, Reference, SignedRequest,
+    Transfer, encode,
 };
 use tokio::time::Instant;
 
@@ -382,7 +383,10 @@ fn describe_result(
         tracing::warn!("this is the result of an earlier command; no second payment was made");
     }
     let reason = match &call.operations[index] {
-        Operation::Transfer(transfer) => explain_rejection(transfer, outcome)?,
+        Operation::Transfer(transfer) | Operation::DelegatedTransfer { transfer, .. } => {
+            explain_rejection(transfer, outcome)?
+        }
+        Operation::CreateGrant { .. } | Operation::EndGrant(_) => explain_denial(outcome)?,
         Operation::OpenAccount if outcome == Outcome::QuotaExceeded => {
             "the member has opened all accounts of its quota".to_owned()
         }
@@ -390,6 +394,21 @@ fn describe_result(
     };
     result["reason"] = reason.as_str().into();
     Some(format!("the ledger rejected the request: {status}: {reason}"))
+}
+
+/// `None` unless the grant rules denied the creation or end of a grant.
+fn explain_denial(outcome: Outcome) -> Option<String> {
+    let Outcome::Denied(denial) = outcome else { return None };
+    Some(match denial {
+        Denial::NoGrant => "the member has no live grant with this id".to_owned(),
+        Denial::AccountLocked => "only its grantee can end a locked grant".to_owned(),
+        Denial::GrantExists => {
+            "the account has a grant to another member, or one that this would shorten or unlock"
+                .to_owned()
+        }
+        Denial::GrantLimitExceeded => format!("the member has {MAX_MEMBER_GRANTS} live grants"),
+        Denial::InvalidExpiry => "the expiry has passed, or is more than 400 days ahead".to_owned(),
+    })
 }
 
 fn parse_link(text: &str) -> anyhow::Result<(AccountId, AccountId, Amount)> {

@@ -10,7 +10,7 @@ use silverbrook_state::layout::STATE_ROOT_LEVEL;
 use silverbrook_tables::{
     AccessColumns, InitialSlotColumns, OPERATION_LEAF_LEVEL, RangeColumns, split_pieces,
 };
-use silverbrook_types::Outcome::{Applied, Invalid};
+use silverbrook_types::RowOutcome::{Applied, Invalid};
 
 use crate::fixtures::*;
 use crate::forging::*;

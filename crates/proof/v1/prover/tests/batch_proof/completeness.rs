@@ -11,7 +11,7 @@ use silverbrook_reference_ledger::ReferenceLedger;
 use silverbrook_stark::Val;
 use silverbrook_state::State;
 use silverbrook_types::limits::{MAX_ACCOUNTS, MAX_BATCH_OPERATIONS, MAX_MEMBERS, MAX_SUPPLY};
-use silverbrook_types::{Account, AccountId, Amount, MemberIndex, Outcome};
+use silverbrook_types::{Account, AccountId, Amount, MemberIndex, RowOutcome};
 
 use crate::fixtures::*;
 
@@ -71,19 +71,19 @@ proptest! {
 fn batch_with_every_outcome_verifies() {
     let witness = execute_operations(create_state(), &create_mixed_batch());
     let expected = [
-        Outcome::Applied,
-        Outcome::Invalid,
-        Outcome::Invalid,
-        Outcome::UnknownAccount,
-        Outcome::NotOwner,
-        Outcome::InsufficientFunds,
-        Outcome::Opened(AccountId(7)),
-        Outcome::QuotaExceeded,
-        Outcome::Applied,
-        Outcome::Applied,
-        Outcome::LinkedFailed,
-        Outcome::InsufficientFunds,
-        Outcome::LinkedFailed,
+        RowOutcome::Applied,
+        RowOutcome::Invalid,
+        RowOutcome::Invalid,
+        RowOutcome::UnknownAccount,
+        RowOutcome::NotOwner,
+        RowOutcome::InsufficientFunds,
+        RowOutcome::Opened(AccountId(7)),
+        RowOutcome::QuotaExceeded,
+        RowOutcome::Applied,
+        RowOutcome::Applied,
+        RowOutcome::LinkedFailed,
+        RowOutcome::InsufficientFunds,
+        RowOutcome::LinkedFailed,
     ];
     assert_eq!(witness.outcomes, expected);
     let proof = prove_batch(&witness);
@@ -123,7 +123,7 @@ fn largest_linked_group_verifies() {
         vec![link_transfer(create_transfer(0, 3, 1, 1 << 30)); MAX_BATCH_OPERATIONS];
     operations[MAX_BATCH_OPERATIONS - 1] = create_transfer(0, 0, 6, 1);
     let witness = execute_operations(create_state(), &operations);
-    assert!(witness.outcomes.iter().all(|&outcome| outcome == Outcome::Applied));
+    assert!(witness.outcomes.iter().all(|&outcome| outcome == RowOutcome::Applied));
     let proof = prove_batch(&witness);
     assert_eq!(verify_batch(&witness.transition, &operations, &witness.outcomes, &proof), Ok(()));
 }
@@ -188,7 +188,8 @@ fn chosen_batch_avoids_the_largest_class_and_fills_over_half_of_its_own() {
 fn last_account_id_can_be_opened_and_credited() {
     let last_id = AccountId(MAX_ACCOUNTS - 1);
     let operations = [create_open(0), create_transfer(0, 0, last_id.0, 1), create_open(0)];
-    let outcomes = vec![Outcome::Opened(last_id), Outcome::Applied, Outcome::QuotaExceeded];
+    let outcomes =
+        vec![RowOutcome::Opened(last_id), RowOutcome::Applied, RowOutcome::QuotaExceeded];
     let mut witness = collect_witness(&create_state(), GENESIS_ROOT, HEIGHT, &operations, outcomes);
     witness.account_count = last_id.0;
     assert_eq!(check_constraints(&generate_traces(&witness)), Ok(()));
@@ -202,7 +203,8 @@ fn largest_batch_of_opens_by_every_member_verifies() {
     let operations: Vec<_> =
         (0..=LAST_MEMBER).cycle().take(MAX_BATCH_OPERATIONS).map(create_open).collect();
     let witness = execute_operations(State::new(Vec::new(), quotas).unwrap(), &operations);
-    let rejections = witness.outcomes.iter().filter(|&&outcome| outcome == Outcome::QuotaExceeded);
+    let rejections =
+        witness.outcomes.iter().filter(|&&outcome| outcome == RowOutcome::QuotaExceeded);
     assert_eq!(rejections.count(), MAX_MEMBERS / 2);
     let proof = prove_batch(&witness);
     assert_eq!(verify_batch(&witness.transition, &operations, &witness.outcomes, &proof), Ok(()));
@@ -235,8 +237,8 @@ fn failed_group_whose_tentative_values_wrap_satisfies_the_constraints() {
     let mut operations = vec![link_transfer(create_transfer(0, 0, 1, u64::MAX)); 20];
     operations.extend([create_transfer(0, 1, 7, u64::MAX), create_transfer(0, 0, 1, 100)]);
     let witness = execute_operations(create_state(), &operations);
-    assert_eq!(witness.outcomes[0], Outcome::InsufficientFunds);
-    assert_eq!(witness.outcomes[21], Outcome::Applied);
+    assert_eq!(witness.outcomes[0], RowOutcome::InsufficientFunds);
+    assert_eq!(witness.outcomes[21], RowOutcome::Applied);
     let traces = generate_traces(&witness);
     assert_eq!(check_constraints(&traces), Ok(()));
     assert_eq!(traces.transition, witness.transition);

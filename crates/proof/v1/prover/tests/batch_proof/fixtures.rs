@@ -13,7 +13,7 @@ use silverbrook_state::layout::{EMPTY_ADDRESS, LIMB_BITS};
 use silverbrook_tables::OperationColumns;
 use silverbrook_types::limits::{MAX_ACCOUNTS, MAX_MEMBERS, MAX_SUPPLY};
 use silverbrook_types::{
-    Account, AccountId, Amount, GenesisRoot, Height, MemberIndex, MemberOperation, Operation,
+    Account, AccountId, Amount, GenesisRoot, Height, MemberIndex, MemberOperation, RowOperation,
     Transfer,
 };
 
@@ -29,19 +29,19 @@ pub fn create_state() -> State {
 
 pub fn create_transfer(member: u16, from: u32, to: u32, amount: u64) -> MemberOperation {
     let (from, to, amount) = (AccountId(from), AccountId(to), Amount(amount));
-    let operation = Operation::Transfer(Transfer { from, to, amount, ..Transfer::default() });
+    let operation = RowOperation::Transfer(Transfer { from, to, amount, ..Transfer::default() });
     MemberOperation { member: MemberIndex(member), operation }
 }
 
 pub fn link_transfer(mut operation: MemberOperation) -> MemberOperation {
-    if let Operation::Transfer(transfer) = &mut operation.operation {
+    if let RowOperation::Transfer(transfer) = &mut operation.operation {
         transfer.linked = true;
     }
     operation
 }
 
 pub fn create_open(member: u16) -> MemberOperation {
-    MemberOperation { member: MemberIndex(member), operation: Operation::OpenAccount }
+    MemberOperation { member: MemberIndex(member), operation: RowOperation::OpenAccount }
 }
 
 /// An odd number of operations that has every outcome on [`create_state`].

@@ -10,17 +10,17 @@ use silverbrook_stark::Val;
 use silverbrook_stark::hash::DIGEST_LENGTH;
 use silverbrook_state::layout::{FIRST_QUOTA_ADDRESS, LIMB_BITS};
 use silverbrook_tables::{AccessColumns, OPERATION_LEAF_LEVEL, join_pieces, split_pieces};
-use silverbrook_types::Outcome::{
+use silverbrook_types::RowOutcome::{
     Applied, InsufficientFunds, Invalid, LinkedFailed, NotOwner, Opened, QuotaExceeded,
     UnknownAccount,
 };
-use silverbrook_types::{AccountId, MemberOperation, Outcome};
+use silverbrook_types::{AccountId, MemberOperation, RowOutcome};
 
 use crate::fixtures::*;
 use crate::forging::*;
 
 #[track_caller]
-fn assert_outcomes_rejected(operations: &[MemberOperation], outcomes: &[Outcome]) {
+fn assert_outcomes_rejected(operations: &[MemberOperation], outcomes: &[RowOutcome]) {
     let traces = forge_traces(&claim_outcomes(operations, outcomes), |_, _| {});
     assert_rejected(&traces, Defence::OperationRow);
 }

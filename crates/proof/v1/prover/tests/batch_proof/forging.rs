@@ -7,7 +7,7 @@ use silverbrook_prover::{BatchTraces, MemoryTraces};
 use silverbrook_stark::Val;
 use silverbrook_stark::testing::Violation;
 use silverbrook_tables::{AccessColumns, LeafColumns, OperationColumns, join_pieces, split_pieces};
-use silverbrook_types::{MemberOperation, Outcome};
+use silverbrook_types::{MemberOperation, RowOutcome};
 
 use crate::fixtures::*;
 
@@ -25,7 +25,7 @@ pub enum Defence<'a> {
 }
 
 /// Returns a witness with `outcomes` instead of the executor's.
-pub fn claim_outcomes(operations: &[MemberOperation], outcomes: &[Outcome]) -> Witness {
+pub fn claim_outcomes(operations: &[MemberOperation], outcomes: &[RowOutcome]) -> Witness {
     collect_witness(&create_state(), GENESIS_ROOT, HEIGHT, operations, outcomes.to_vec())
 }
 

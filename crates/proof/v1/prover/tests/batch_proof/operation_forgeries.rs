@@ -8,7 +8,7 @@ use silverbrook_circuit::{OperationsDigest, SizeClass};
 use silverbrook_stark::Val;
 use silverbrook_state::layout::LIMB_COUNT;
 use silverbrook_types::AccountId;
-use silverbrook_types::Outcome::{
+use silverbrook_types::RowOutcome::{
     Applied, InsufficientFunds, Invalid, LinkedFailed, Opened, QuotaExceeded,
 };
 

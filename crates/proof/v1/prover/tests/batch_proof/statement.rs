@@ -5,7 +5,7 @@ use silverbrook_circuit::{
 };
 use silverbrook_prover::{MemoryTraces, prove_batch};
 use silverbrook_types::limits::{MAX_BATCH_OPERATIONS, MAX_HEIGHT};
-use silverbrook_types::{AccountId, GenesisRoot, Height, Outcome, StateRoot, Transition};
+use silverbrook_types::{AccountId, GenesisRoot, Height, RowOutcome, StateRoot, Transition};
 
 use crate::fixtures::*;
 
@@ -38,10 +38,10 @@ fn proof_is_rejected_for_any_other_statement() {
         assert!(verify_batch(&transition, &other, outcomes, &proof).is_err(), "{operation:?}");
     }
     for (index, outcome) in [
-        (0, Outcome::Opened(AccountId(1))),
-        (6, Outcome::Opened(AccountId(8))),
-        (7, Outcome::InsufficientFunds),
-        (12, Outcome::Applied),
+        (0, RowOutcome::Opened(AccountId(1))),
+        (6, RowOutcome::Opened(AccountId(8))),
+        (7, RowOutcome::InsufficientFunds),
+        (12, RowOutcome::Applied),
     ] {
         let mut other = outcomes.to_vec();
         other[index] = outcome;

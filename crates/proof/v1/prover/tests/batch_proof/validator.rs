@@ -9,9 +9,9 @@ use silverbrook_finality::{BatchCost, ProofError, ProofSystem, VerifiedHistory};
 use silverbrook_stark::Val;
 use silverbrook_types::{
     Batch, BatchProof, Committee, Digest, Epoch, FinalityCertificate, FinalityHeader,
-    FinalizedBatch, Height, HistoryLeaf, Member, MemberOperation, Outcome, ReceiptTree, Request,
-    RequestId, RequestKey, Signable, Signed, SigningDomain, TransferKey, ValidatorIndex,
-    ValidatorKeys, ValidatorSigner,
+    FinalizedBatch, Height, HistoryLeaf, Member, MemberOperation, Operation, ReceiptTree, Request,
+    RequestId, RequestKey, RowOperation, RowOutcome, Signable, Signed, SigningDomain, TransferKey,
+    ValidatorIndex, ValidatorKeys, ValidatorSigner,
 };
 
 use crate::fixtures::*;
@@ -65,9 +65,10 @@ fn verify_certified_height(minted_amount: u32) -> Result<VerifiedHistory, ProofE
 
     let transfer = create_transfer(0, 0, 1, 10);
     let key = RequestKey { member: transfer.member, id: RequestId::default() };
-    let request = Request::new(key, 0, vec![transfer.operation]);
+    let RowOperation::Transfer(signed) = transfer.operation else { unreachable!() };
+    let request = Request::new(key, 0, vec![Operation::Transfer(signed)]);
     let batch = Batch::new(vec![request.sign(genesis_root, &transfer_key)]);
-    let outcomes = vec![Outcome::Applied];
+    let outcomes = vec![RowOutcome::Applied];
     let witness =
         collect_witness(&create_state(), genesis_root, height, &[transfer], outcomes.clone());
     let traces = forge_traces(&witness, |_, leaf_rows| {

@@ -12,7 +12,7 @@ use silverbrook_step::testing::{
 };
 use silverbrook_tables::{HEIGHT_LIMB_BITS, LeafColumns, OperationColumns};
 use silverbrook_types::{
-    AccountId, Amount, Height, MemberIndex, MemberOperation, Operation, Transfer,
+    AccountId, Amount, Height, MemberIndex, MemberOperation, RowOperation, Transfer,
 };
 
 use super::HISTORY;
@@ -122,14 +122,14 @@ fn circuit_1_aggregates_a_mint_from_a_genesis_whose_quotas_exceed_the_tree() {
     use silverbrook_state::{State, compute_state_root};
     use silverbrook_tables::operations_digest::OperationFields;
     use silverbrook_types::limits::MAX_ACCOUNTS;
-    use silverbrook_types::{Account, GenesisRoot, Outcome};
+    use silverbrook_types::{Account, GenesisRoot, RowOutcome};
 
     let (member, quotas) = (MemberIndex(0), [1_000_001]);
     let state = State::new(vec![Account { owner: member, balance: Amount(5) }], quotas.into());
     let transfer = Transfer { amount: Amount(1_000_000), ..Default::default() };
-    let operations = [Operation::OpenAccount, Operation::Transfer(transfer)]
+    let operations = [RowOperation::OpenAccount, RowOperation::Transfer(transfer)]
         .map(|operation| MemberOperation { member, operation });
-    let outcomes = [Outcome::Opened(AccountId(1)), Outcome::Applied];
+    let outcomes = [RowOutcome::Opened(AccountId(1)), RowOutcome::Applied];
     let (state, genesis_root) = (state.unwrap(), GenesisRoot::default());
     let witness = collect_witness(&state, genesis_root, Height(1), &operations, outcomes.into());
 

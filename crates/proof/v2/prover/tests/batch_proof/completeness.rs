@@ -8,7 +8,7 @@ use silverbrook_executor::execute_batch;
 use silverbrook_prover2::prove_batch;
 use silverbrook_state::{State, StateError};
 use silverbrook_tables::SizeClass;
-use silverbrook_types::{AccountId, BatchInput, MemberIndex, Outcome};
+use silverbrook_types::{AccountId, BatchInput, MemberIndex, RowOutcome};
 
 use crate::fixtures::*;
 use crate::{create_change, create_input, create_witness};
@@ -29,7 +29,7 @@ proptest! {
 
         changes.iter().for_each(|change| quotas[change.member.as_usize()] = change.quota);
         for (operation, outcome) in operations.iter().zip(witness.outcomes) {
-            quotas[operation.member.as_usize()] -= u32::from(matches!(outcome, Outcome::Opened(_)));
+            quotas[operation.member.as_usize()] -= u32::from(matches!(outcome, RowOutcome::Opened(_)));
         }
         prop_assert_eq!(state.quotas(), quotas);
     }
@@ -39,7 +39,8 @@ proptest! {
 fn quota_change_applies_to_the_opens_of_its_batch() {
     let changes = [create_change(0, 0), create_change(1, 7), create_change(1, 1)];
     let witness = create_witness(&changes, &[0, 1, 1].map(create_open));
-    let expected = [Outcome::QuotaExceeded, Outcome::Opened(AccountId(7)), Outcome::QuotaExceeded];
+    let expected =
+        [RowOutcome::QuotaExceeded, RowOutcome::Opened(AccountId(7)), RowOutcome::QuotaExceeded];
     assert_eq!(witness.outcomes, expected);
     assert_eq!(verify_batch(&witness.get_statement(), &prove_batch(&witness)).err(), None);
 }

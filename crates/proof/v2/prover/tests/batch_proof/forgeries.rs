@@ -12,7 +12,7 @@ use silverbrook_stark::Val;
 use silverbrook_state::layout::{EMPTY_ADDRESS, FIRST_QUOTA_ADDRESS, STATE_ROOT_LEVEL};
 use silverbrook_tables::operations_digest::{OperationFields, encode_outcome};
 use silverbrook_tables::{NodeColumns, OPERATION_LEAF_LEVEL};
-use silverbrook_types::Outcome;
+use silverbrook_types::RowOutcome;
 use silverbrook_types::limits::MAX_ACCOUNTS;
 
 use crate::fixtures::*;
@@ -77,7 +77,7 @@ fn open_hidden_in_the_padding_by_a_negative_quota_flag_is_rejected() {
     (row.common.is_open, row.is_set_quota) = (Val::ONE, Val::NEG_ONE);
     let row = &mut row.common;
     row.amount[0][0] = Val::ONE;
-    row.outcome = Val::from_u8(encode_outcome(Outcome::QuotaExceeded));
+    row.outcome = Val::from_u8(encode_outcome(RowOutcome::QuotaExceeded));
     [row.from.address, row.to.address] = [Val::from_u32(FIRST_QUOTA_ADDRESS); 2];
     // These flags debit three times the amount less the value, so a value of 3 stays.
     [row.from.previous.committed[0], row.from.result[0][0], row.from.new_committed[0]] =
@@ -105,7 +105,7 @@ fn open_in_a_full_tree_is_provable_only_as_quota_exceeded() {
         witness
     };
     let mut witness = create_full_witness();
-    witness.outcomes = vec![Outcome::QuotaExceeded];
+    witness.outcomes = vec![RowOutcome::QuotaExceeded];
     assert_eq!(
         find_failed_check(&forge_rows(&mut witness, |_| {}).complete_traces(&witness)),
         None
@@ -125,7 +125,7 @@ fn open_in_a_full_tree_is_provable_only_as_quota_exceeded() {
 #[test]
 fn open_refused_for_a_false_lack_of_capacity_is_rejected() {
     let mut witness = create_witness(&[], &[create_open(0)]);
-    witness.outcomes = vec![Outcome::QuotaExceeded];
+    witness.outcomes = vec![RowOutcome::QuotaExceeded];
     let mut traces = forge_rows(&mut witness, |_| {});
     let row = &mut traces.get_rows_mut().0[0];
     (row.has_capacity, row.free_slot_count_inverse) = (Val::ZERO, Val::ZERO);

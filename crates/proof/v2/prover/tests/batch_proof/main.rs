@@ -4,6 +4,7 @@
 #![cfg(test)]
 
 mod completeness;
+mod cross_member;
 #[allow(dead_code, reason = "some fixtures are traces of circuit 1")]
 #[path = "../../../../v1/prover/tests/batch_proof/fixtures.rs"]
 mod fixtures;

@@ -5,7 +5,7 @@ use silverbrook_executor::Witness;
 use silverbrook_prover2::prove_batch;
 use silverbrook_types::BatchStatement;
 use silverbrook_types::limits::MAX_MEMBERS;
-use silverbrook_types::{MemberIndex, Outcome};
+use silverbrook_types::{MemberIndex, RowOutcome};
 
 use crate::fixtures::*;
 use crate::{create_change, create_witness};
@@ -25,7 +25,7 @@ fn proof_fails_for_a_change_to_any_part_of_its_statement() {
         |witness| witness.quota_changes[0].quota += 1,
         |witness| witness.quota_changes[0].member = MemberIndex(0),
         |witness| witness.operations[1] = create_transfer(0, 0, 0, 2),
-        |witness| witness.outcomes[0] = Outcome::InsufficientFunds,
+        |witness| witness.outcomes[0] = RowOutcome::InsufficientFunds,
     ];
     for (index, edit) in edits.into_iter().enumerate() {
         let mut changed = witness.clone();

@@ -129,7 +129,12 @@ fn statements_and_balances_below_the_first_pruned_height_follow_from_genesis() {
         let mut accounts = ledger.states[100].clone();
         // It stands for an account that was opened at a pruned height.
         accounts.push(Account { owner: MemberIndex(0), balance: Amount(7) });
-        let mut snapshot = Snapshot { height: Height(100), accounts, quotas: vec![4, 5, 5] };
+        let mut snapshot = Snapshot {
+            height: Height(100),
+            accounts,
+            quotas: vec![4, 5, 5],
+            grants: Default::default(),
+        };
         partial.storage.rewind_snapshot(&mut snapshot, Height(height)).map(|()| snapshot)
     };
     for (first, last) in [(0, 1), (1, 30), (10, 20), (31, 30)] {
@@ -140,7 +145,7 @@ fn statements_and_balances_below_the_first_pruned_height_follow_from_genesis() {
         let (accounts, quotas) = (ledger.states[last as usize].clone(), QUOTAS.to_vec());
         assert_eq!(
             read_accounts(last).unwrap(),
-            Snapshot { height: Height(last), accounts, quotas }
+            Snapshot { height: Height(last), accounts, quotas, grants: Default::default() }
         );
     }
     for (first, last) in [(1, 31), (41, 45)] {

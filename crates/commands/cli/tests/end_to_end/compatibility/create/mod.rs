@@ -274,7 +274,14 @@ fn write_snapshot_and_index(workspace: &Workspace) {
     let mut state = State::new(genesis.accounts, genesis.quotas).unwrap();
     let first = storage.read_batch(Height(1)).unwrap();
     state.apply_outcomes(&first.batch.collect_operations(), &first.outcomes).unwrap();
-    storage.write_snapshot(Height(1), state.quotas(), state.accounts().iter().copied()).unwrap();
+    storage
+        .write_snapshot(
+            Height(1),
+            state.quotas(),
+            state.accounts().iter().copied(),
+            &Default::default(),
+        )
+        .unwrap();
     let index_directory = workspace.get_path("net/validator-0/data/index");
     wait_until("an index run is written", || {
         let mut entries = index_directory.read_dir().unwrap();

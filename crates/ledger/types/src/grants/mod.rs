@@ -1,0 +1,18 @@
+//! Grants: a member lets another debit one of its accounts, and may lock it against its own debits.
+//!
+//! The proof tracks amounts, and validators track only authority. They vote before a batch is
+//! executed, so nothing here reads an outcome, a balance or an account's owner.
+//!
+//! Invariants: verdicts and the table are functions of the chain; no grant affects the validity of a
+//! request; a row with a positive amount names its signer, or the owner of a live grant to that
+//! signer; while a lock is live, only its grantee lowers that balance.
+
+mod grant;
+mod proof;
+mod table;
+mod verdicts;
+
+pub use grant::*;
+pub use proof::*;
+pub use table::*;
+pub use verdicts::*;

@@ -1,0 +1,260 @@
+//! The live grants after one height, and the digest by which its header binds them.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::sync::{Arc, OnceLock};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::limits::{MAX_MEMBER_GRANTS, MAX_MEMBERS};
+use crate::{
+    Action, Batch, Digest, FinalityHeader, Grant, GrantId, GrantKey, Height, MemberIndex, Verdict,
+    read_vector,
+};
+
+/// Bound on the grants of all members.
+pub const MAX_GRANTS: usize = MAX_MEMBERS * MAX_MEMBER_GRANTS;
+
+/// Cheap to clone. A change copies and hashes only the grants of the owners that it concerns.
+#[derive(Clone, Debug, Default)]
+pub struct GrantTable(Option<Arc<Owners>>);
+
+/// Never empty.
+#[derive(Debug)]
+struct Owners {
+    entries: BTreeMap<MemberIndex, Arc<OwnerGrants>>,
+    min_expiry_ms: u64,
+    root: OnceLock<Digest>,
+}
+
+/// The grants of one owner. Never empty.
+#[derive(Debug)]
+pub(super) struct OwnerGrants {
+    /// In increasing order of the account.
+    pub grants: Vec<Grant>,
+    pub min_expiry_ms: u64,
+    pub lock_count: usize,
+    summary: OnceLock<OwnerSummary>,
+}
+
+/// Binds the grants of one owner, and shows whom they name.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(super) struct OwnerSummary {
+    grants_digest: Digest,
+    /// In increasing order.
+    pub grantees: Vec<MemberIndex>,
+}
+
+/// A table with the changes of one batch so far.
+pub(super) struct TableUpdate<'a> {
+    base: &'a GrantTable,
+    changed: BTreeMap<MemberIndex, Vec<Grant>>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the grants do not have the grant root of height {0}")]
+pub struct GrantRootError(pub Height);
+
+impl GrantTable {
+    /// `None` unless `grants` are in increasing order of their keys, and within the limits.
+    pub fn from_grants(grants: &[Grant]) -> Option<Self> {
+        let groups = grants.chunk_by(|left, right| left.id.get_owner() == right.id.get_owner());
+        let is_valid = grants.is_sorted_by(|left, right| left.get_key() < right.get_key())
+            && groups.clone().all(|group| group.len() <= MAX_MEMBER_GRANTS);
+        let changed = groups.map(|group| (group[0].id.get_owner(), group.to_vec())).collect();
+        is_valid.then(|| TableUpdate { base: &Self::default(), changed }.into_table())
+    }
+
+    /// In increasing order of their keys.
+    pub fn iterate_grants(&self) -> impl Iterator<Item = &Grant> {
+        self.iterate_owners().flat_map(|(_, owned)| &owned.grants)
+    }
+
+    /// The table after `batch`. It takes the batch's verdicts as they are, so a valid or certified
+    /// batch needs no other input.
+    #[must_use]
+    pub fn apply_batch(&self, timestamp_ms: u64, batch: &Batch) -> Self {
+        let mut update = self.start_update(timestamp_ms);
+        for action in batch.seal.iter().flat_map(|seal| seal.iterate_actions()) {
+            update.apply_action(action);
+        }
+        if let Some(decisions) = batch.get_grant_decisions() {
+            decisions.suspended_owners.iter().for_each(|&owner| update.end_unlocked(owner));
+            decisions.verdicts.iter().for_each(|(_, verdict)| update.apply_verdict(verdict));
+        }
+        update.into_table()
+    }
+
+    /// `None` for the empty table, so that the headers of a ledger without grants have no such field.
+    pub fn compute_root(&self) -> Option<Digest> {
+        let summaries = self.iterate_owners().map(|(owner, owned)| (owner, owned.get_summary()));
+        Some(*self.0.as_ref()?.root.get_or_init(|| hash_summaries(summaries)))
+    }
+
+    pub fn check_root(&self, header: &FinalityHeader) -> Result<(), GrantRootError> {
+        let is_bound = self.compute_root() == header.grant_root;
+        is_bound.then_some(()).ok_or(GrantRootError(header.height))
+    }
+
+    /// Starts with the removal of the grants that have expired at `timestamp_ms`.
+    pub(super) fn start_update(&self, timestamp_ms: u64) -> TableUpdate<'_> {
+        let mut update = TableUpdate { base: self, changed: BTreeMap::new() };
+        if self.0.as_ref().is_some_and(|owners| owners.min_expiry_ms <= timestamp_ms) {
+            let owners = self.iterate_owners();
+            for (owner, _) in owners.filter(|(_, owned)| owned.min_expiry_ms <= timestamp_ms) {
+                update.edit_grants(owner).retain(|grant| grant.terms.expiry_ms > timestamp_ms);
+            }
+        }
+        update
+    }
+
+    pub(super) fn iterate_owners(&self) -> impl Iterator<Item = (MemberIndex, &OwnerGrants)> {
+        let entries = self.0.iter().flat_map(|owners| &owners.entries);
+        entries.map(|(&owner, owned)| (owner, &**owned))
+    }
+
+    fn get_owned(&self, owner: MemberIndex) -> Option<&OwnerGrants> {
+        self.0.as_ref()?.entries.get(&owner).map(|owned| &**owned)
+    }
+}
+
+impl TableUpdate<'_> {
+    pub fn get_grants(&self, owner: MemberIndex) -> &[Grant] {
+        let unchanged = || self.base.get_owned(owner).map(|owned| &owned.grants);
+        self.changed.get(&owner).or_else(unchanged).map_or(&[], Vec::as_slice)
+    }
+
+    pub fn find_by_key(&self, key: GrantKey) -> Option<&Grant> {
+        let grants = self.get_grants(key.owner);
+        let index = grants.binary_search_by_key(&key.account, |grant| grant.terms.account);
+        index.ok().map(|index| &grants[index])
+    }
+
+    pub fn find_by_id(&self, id: GrantId) -> Option<&Grant> {
+        self.get_grants(id.get_owner()).iter().find(|grant| grant.id == id)
+    }
+
+    /// If it is false, no transfer of `owner` needs a look-up.
+    pub fn may_have_lock(&self, owner: MemberIndex) -> bool {
+        self.changed.contains_key(&owner)
+            || self.base.get_owned(owner).is_some_and(|owned| owned.lock_count > 0)
+    }
+
+    pub fn apply_verdict(&mut self, verdict: &Verdict) {
+        match verdict {
+            Verdict::Granted(grant) => {
+                let grants = self.edit_grants(grant.id.get_owner());
+                match grants.binary_search_by_key(&grant.get_key(), Grant::get_key) {
+                    Ok(index) => grants[index] = *grant,
+                    Err(index) => grants.insert(index, *grant),
+                }
+            }
+            Verdict::Ended(ended) => self.end_grant(ended.id),
+            Verdict::Denied(_) => {}
+        }
+    }
+
+    /// Locks stay, or a defaulter could free its collateral by revoking its own key.
+    pub fn end_unlocked(&mut self, owner: MemberIndex) {
+        self.edit_grants(owner).retain(|grant| grant.terms.is_locked);
+    }
+
+    fn end_grant(&mut self, id: GrantId) {
+        self.edit_grants(id.get_owner()).retain(|grant| grant.id != id);
+    }
+
+    fn apply_action(&mut self, action: &Action) {
+        match *action {
+            Action::RevokeTransferKey { member }
+            | Action::SetFrozen { member, is_frozen: true } => self.end_unlocked(member),
+            Action::EndGrant { grant_id } => self.end_grant(grant_id),
+            Action::SetFrozen { is_frozen: false, .. }
+            | Action::SetTransferKey { .. }
+            | Action::SetValidatorKey { .. }
+            | Action::SetAdminKey { .. }
+            | Action::CancelAdminKey { .. }
+            | Action::AddMember(_)
+            | Action::RemoveMember { .. }
+            | Action::SetQuota(_)
+            | Action::SetSetting { .. }
+            | Action::SetRulesVersion { .. }
+            | Action::SwitchCircuit
+            | Action::Restart { .. }
+            | Action::BindSignatures { .. }
+            | Action::CertifyHeights { .. }
+            | Action::UseSequence { .. }
+            | Action::KeepMembership { .. } => {}
+        }
+    }
+
+    fn edit_grants(&mut self, owner: MemberIndex) -> &mut Vec<Grant> {
+        let copy_grants = || self.base.get_owned(owner).map(|owned| owned.grants.clone());
+        self.changed.entry(owner).or_insert_with(|| copy_grants().unwrap_or_default())
+    }
+
+    fn into_table(self) -> GrantTable {
+        if self.changed.is_empty() {
+            return self.base.clone();
+        }
+        let mut entries = self.base.0.as_ref().map(|base| base.entries.clone()).unwrap_or_default();
+        for (owner, grants) in self.changed {
+            match OwnerGrants::new(grants) {
+                Some(owned) => entries.insert(owner, Arc::new(owned)),
+                None => entries.remove(&owner),
+            };
+        }
+        let min_expiry_ms = entries.values().map(|owned| owned.min_expiry_ms).min();
+        GrantTable(min_expiry_ms.map(|min_expiry_ms| {
+            Arc::new(Owners { entries, min_expiry_ms, root: OnceLock::new() })
+        }))
+    }
+}
+
+impl OwnerGrants {
+    fn new(grants: Vec<Grant>) -> Option<Self> {
+        let min_expiry_ms = grants.iter().map(|grant| grant.terms.expiry_ms).min()?;
+        let lock_count = grants.iter().filter(|grant| grant.terms.is_locked).count();
+        Some(Self { grants, min_expiry_ms, lock_count, summary: OnceLock::new() })
+    }
+
+    pub fn get_summary(&self) -> &OwnerSummary {
+        self.summary.get_or_init(|| OwnerSummary::new(&self.grants))
+    }
+}
+
+impl OwnerSummary {
+    pub fn new(grants: &[Grant]) -> Self {
+        let grantees: BTreeSet<_> = grants.iter().map(|grant| grant.terms.grantee).collect();
+        let grants_digest = Digest::compute("owner grants", &grants);
+        Self { grants_digest, grantees: grantees.into_iter().collect() }
+    }
+}
+
+pub(super) fn hash_summaries<'a>(
+    summaries: impl Iterator<Item = (MemberIndex, &'a OwnerSummary)>,
+) -> Digest {
+    Digest::compute("grant table", &summaries.collect::<Vec<_>>())
+}
+
+impl PartialEq for GrantTable {
+    fn eq(&self, other: &Self) -> bool {
+        self.compute_root() == other.compute_root()
+    }
+}
+
+impl Eq for GrantTable {}
+
+impl BorshSerialize for GrantTable {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        self.iterate_grants().collect::<Vec<_>>().serialize(writer)
+    }
+}
+
+impl BorshDeserialize for GrantTable {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        Self::from_grants(&read_vector(reader, "grant count", MAX_GRANTS)?).ok_or_else(|| {
+            let message = "the grants are out of order, or an owner has too many";
+            io::Error::new(io::ErrorKind::InvalidData, message)
+        })
+    }
+}

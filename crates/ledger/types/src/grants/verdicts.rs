@@ -1,0 +1,230 @@
+//! The grant rules: what each operation of a batch may do, given the table before it.
+//!
+//! The leader writes the result into the batch, and each voter computes it again. The rows, the
+//! outcomes and the next table then follow from the batch alone, so provers need no table.
+
+use std::cell::LazyCell;
+use std::io;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+use super::table::TableUpdate;
+use crate::limits::{MAX_BATCH_OPERATIONS, MAX_GRANT_LIFETIME_MS, MAX_MEMBER_GRANTS, MAX_MEMBERS};
+use crate::{
+    Batch, Grant, GrantId, GrantKey, GrantTable, GrantTerms, MemberIndex, MemberRegistry,
+    Operation, Outcome, Transfer, read_vector,
+};
+
+/// What the grant rules decide for one batch.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize)]
+pub struct GrantDecisions {
+    /// The frozen or revoked members whose unlocked grants end before the first operation. A seal
+    /// ends those by itself, but a restart is in no batch.
+    pub suspended_owners: Vec<MemberIndex>,
+    /// By index within the batch, in increasing order: each grant action, and each denied transfer.
+    pub verdicts: Vec<(u32, Verdict)>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Verdict {
+    /// The new or renewed grant.
+    Granted(Grant),
+    Ended(Grant),
+    /// The operation's row has the amount 0.
+    Denied(Denial),
+}
+
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
+#[serde(rename_all = "snake_case")]
+pub enum Denial {
+    /// The grant is unknown, ended, expired, another member's or on another account.
+    NoGrant,
+    /// The owner tried to debit a locked account, or to end its lock.
+    AccountLocked,
+    /// The account has a grant to another member, or one that this would shorten or unlock.
+    GrantExists,
+    GrantLimitExceeded,
+    /// The expiry has passed, or is more than `MAX_GRANT_LIFETIME_MS` ahead.
+    InvalidExpiry,
+}
+
+impl GrantTable {
+    /// The decisions that a valid batch with the requests of `batch` holds. `None` if there is none.
+    pub fn decide_batch(
+        &self,
+        members: &MemberRegistry,
+        timestamp_ms: u64,
+        batch: &Batch,
+    ) -> Option<GrantDecisions> {
+        let mut update = self.start_update(timestamp_ms);
+        let suspended_owners = self.list_suspended_owners(members);
+        suspended_owners.iter().for_each(|&owner| update.end_unlocked(owner));
+        let (mut verdicts, mut first_index) = (Vec::new(), 0);
+        for request in batch.requests.iter().map(|signed| &signed.request) {
+            let signer = request.key.member;
+            let signing_digest =
+                LazyCell::new(|| request.get_signing_digest(members.genesis_root()));
+            let mut may_have_lock = update.may_have_lock(signer);
+            for (offset, operation) in request.operations.iter().enumerate() {
+                let verdict = match *operation {
+                    Operation::Transfer(transfer) if may_have_lock => {
+                        update.check_own_debit(signer, transfer).err().map(Verdict::Denied)
+                    }
+                    Operation::Transfer(_) | Operation::OpenAccount => None,
+                    Operation::DelegatedTransfer { transfer, grant_id } => {
+                        update.check_debit(signer, transfer, grant_id).err().map(Verdict::Denied)
+                    }
+                    Operation::CreateGrant { terms, .. } => {
+                        may_have_lock = true;
+                        let new_id = GrantId::compute(signer, *signing_digest, offset);
+                        let result = update.check_creation(new_id, terms, timestamp_ms);
+                        Some(result.map_or_else(Verdict::Denied, Verdict::Granted))
+                    }
+                    Operation::EndGrant(grant_id) => {
+                        let result = update.check_end(signer, grant_id);
+                        Some(result.map_or_else(Verdict::Denied, Verdict::Ended))
+                    }
+                };
+                if let Some(verdict) = verdict {
+                    update.apply_verdict(&verdict);
+                    verdicts.push(((first_index + offset) as u32, verdict));
+                }
+            }
+            first_index += request.operations.len();
+        }
+        Some(GrantDecisions { suspended_owners, verdicts })
+            .filter(|decisions| *decisions != GrantDecisions::default())
+    }
+
+    /// Rule O2: whether `batch` holds exactly the decisions that the rules give.
+    pub fn has_valid_decisions(
+        &self,
+        members: &MemberRegistry,
+        timestamp_ms: u64,
+        batch: &Batch,
+    ) -> bool {
+        self.decide_batch(members, timestamp_ms, batch).as_ref() == batch.get_grant_decisions()
+    }
+
+    /// The owners of unlocked grants that cannot sign. While there is one, no seal is valid.
+    pub fn list_suspended_owners(&self, members: &MemberRegistry) -> Vec<MemberIndex> {
+        let owners = self.iterate_owners().filter(|&(owner, owned)| {
+            owned.lock_count < owned.grants.len() && members.is_suspended(owner)
+        });
+        owners.map(|(owner, _)| owner).collect()
+    }
+}
+
+impl TableUpdate<'_> {
+    fn check_own_debit(&self, signer: MemberIndex, transfer: Transfer) -> Result<(), Denial> {
+        // Such a transfer is `invalid` on every account, as a placeholder has to be.
+        let is_invalid = transfer.amount.0 == 0 || transfer.from == transfer.to;
+        match self.find_by_key(GrantKey { owner: signer, account: transfer.from }) {
+            Some(grant) if grant.terms.is_locked && !is_invalid => Err(Denial::AccountLocked),
+            _ => Ok(()),
+        }
+    }
+
+    fn check_debit(
+        &self,
+        signer: MemberIndex,
+        transfer: Transfer,
+        grant_id: GrantId,
+    ) -> Result<(), Denial> {
+        match self.find_by_key(GrantKey { owner: grant_id.get_owner(), account: transfer.from }) {
+            Some(grant) if grant.id == grant_id && grant.terms.grantee == signer => Ok(()),
+            _ => Err(Denial::NoGrant),
+        }
+    }
+
+    /// A renewal keeps the id, so that collateral is never unlocked between two grants.
+    fn check_creation(
+        &self,
+        new_id: GrantId,
+        terms: GrantTerms,
+        timestamp_ms: u64,
+    ) -> Result<Grant, Denial> {
+        if !terms.has_valid_expiry(timestamp_ms) {
+            return Err(Denial::InvalidExpiry);
+        }
+        let created = Grant { id: new_id, terms };
+        match self.find_by_key(created.get_key()) {
+            Some(&Grant { id, terms: current })
+                if terms.grantee == current.grantee
+                    && terms.expiry_ms >= current.expiry_ms
+                    && terms.is_locked >= current.is_locked =>
+            {
+                Ok(Grant { id, terms })
+            }
+            Some(_) => Err(Denial::GrantExists),
+            None if self.get_grants(new_id.get_owner()).len() >= MAX_MEMBER_GRANTS => {
+                Err(Denial::GrantLimitExceeded)
+            }
+            // With 2^56 hashes, an owner could give a lock the id of a grant that it may end.
+            None if self.find_by_id(new_id).is_some() => Err(Denial::GrantExists),
+            None => Ok(created),
+        }
+    }
+
+    fn check_end(&self, signer: MemberIndex, grant_id: GrantId) -> Result<Grant, Denial> {
+        let grant = *self.find_by_id(grant_id).ok_or(Denial::NoGrant)?;
+        if signer == grant.terms.grantee {
+            Ok(grant)
+        } else if signer != grant_id.get_owner() {
+            Err(Denial::NoGrant)
+        } else if grant.terms.is_locked {
+            Err(Denial::AccountLocked)
+        } else {
+            Ok(grant)
+        }
+    }
+}
+
+impl GrantTerms {
+    /// Whether a batch with the timestamp `now_ms` may create the grant.
+    pub fn has_valid_expiry(&self, now_ms: u64) -> bool {
+        (1..=MAX_GRANT_LIFETIME_MS).contains(&self.expiry_ms.saturating_sub(now_ms))
+    }
+}
+
+impl GrantDecisions {
+    /// `verdicts` must be in order, as those of a batch with a valid form are.
+    pub fn get_verdict(&self, index: u32) -> Option<&Verdict> {
+        let found = self.verdicts.binary_search_by_key(&index, |entry| entry.0);
+        found.ok().map(|position| &self.verdicts[position].1)
+    }
+}
+
+impl From<&Verdict> for Outcome {
+    fn from(verdict: &Verdict) -> Self {
+        match *verdict {
+            Verdict::Granted(grant) => Self::Granted(grant.id),
+            Verdict::Ended(grant) => Self::Ended(grant.id),
+            Verdict::Denied(denial) => Self::Denied(denial),
+        }
+    }
+}
+
+impl Denial {
+    pub fn as_str(self) -> &'static str {
+        match self {
+            Self::NoGrant => "no_grant",
+            Self::AccountLocked => "account_locked",
+            Self::GrantExists => "grant_exists",
+            Self::GrantLimitExceeded => "grant_limit_exceeded",
+            Self::InvalidExpiry => "invalid_expiry",
+        }
+    }
+}
+
+impl BorshDeserialize for GrantDecisions {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        Ok(Self {
+            suspended_owners: read_vector(reader, "suspended owner count", MAX_MEMBERS)?,
+            verdicts: read_vector(reader, "verdict count", MAX_BATCH_OPERATIONS)?,
+        })
+    }
+}
