@@ -56,6 +56,8 @@ define_parameters! {
     undecodable_kilobytes: [400, 1200, 4000],
     /// After leading this long it orders on, but leaves all proofs to its successor.
     stall_after_ms: [1, 2000, 6000],
+    /// It does not resign, although its own delays make its replica find its link lossy.
+    withholds_resignation: [1],
     /// Colluders answer no pull and serve no history.
     withholds_answers: [1],
     /// They publish the fastest warm prover, and this leader timeout and batch interval.

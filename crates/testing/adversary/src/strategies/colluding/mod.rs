@@ -171,6 +171,11 @@ impl Strategy for Colluding {
         let is_leader_honest = self.is_leader_honest(attacker);
         let is_withheld = match &message {
             Message::Consensus(ConsensusMessage::Complaint { .. }) if !is_leader_honest => return,
+            Message::Consensus(ConsensusMessage::Resignation(_))
+                if !is_leader_honest && parameters.withholds_resignation > 0 =>
+            {
+                return;
+            }
             Message::Proof(_) | Message::Completion(_)
                 if is_leader_honest && to == [attacker.status.leader] =>
             {
