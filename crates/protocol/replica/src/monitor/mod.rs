@@ -59,7 +59,7 @@ pub enum ComplaintReason {
     Silent,
     /// L3: a batch has no proof.
     ProofTimeout,
-    /// L3: pending work was not finalized within the finality timeout, or is too old for a vote.
+    /// L3: pending work lacks a certificate, or is too old for a vote.
     FinalityTimeout,
     /// L4: votes are slow, so the next leader gets a trial.
     SlowFinality,
@@ -118,8 +118,6 @@ pub struct LeaderMonitor {
 struct TermState {
     last_message_ms: u64,
     slowness: SlownessDetector,
-    /// Whether rule L2 applied at the last check. The end of such a term is no trial.
-    is_leader_absent: bool,
     has_omitted_requests: bool,
     is_link_suspected: bool,
     link_check: LinkCheck,
@@ -182,11 +180,7 @@ impl LeaderMonitor {
 
     pub fn start_term(&mut self, now: Time, settings: &Settings) {
         let previous = std::mem::take(&mut self.term);
-        // Leaders that finalize nothing must not lengthen each other's timeouts.
-        if previous.slowness.is_suspected()
-            && !previous.is_leader_absent
-            && self.failed_term_count == 0
-        {
+        if previous.slowness.is_suspected() {
             self.trials.record_term(now, self.tuning.prompt_trial_count);
         }
         if previous.has_omitted_requests {
@@ -266,9 +260,7 @@ impl LeaderMonitor {
         self.term.has_omitted_requests |= is_unfair;
         let is_paced = self.failed_term_count > 2 * self.tuning.terms_per_backoff
             && now.since(self.progress.term_start_ms()) < PACED_TERM_MS;
-        let absence = self.find_absence(now, observation, &waits, &timeouts);
-        self.term.is_leader_absent = absence.is_some();
-        let reason = absence
+        let reason = (self.find_absence(now, observation, &waits, &timeouts))
             .or_else(|| self.find_timeout(now, observation, (&waits, &timeouts), &deadlines))
             .or(is_slow.then_some(ComplaintReason::SlowFinality))
             .or(is_unfair.then_some(ComplaintReason::OverdueReport))
@@ -321,11 +313,12 @@ impl LeaderMonitor {
             }) && observation.proposed_timestamp_ms.is_some_and(|timestamp_ms| {
                 timestamp_ms < self.get_min_timestamp_ms(now, deadlines, observation.ordered_height)
             });
-        if is_proposal_stale || waits.finality_ms.max(waits.entry_ms) > timeouts.finality_ms {
-            Some(ComplaintReason::FinalityTimeout)
-        } else {
-            (waits.proof_ms > timeouts.proof_ms).then_some(ComplaintReason::ProofTimeout)
+        if waits.proof_ms > timeouts.step_ms {
+            return Some(ComplaintReason::ProofTimeout);
         }
+        let is_overdue =
+            waits.certificate_ms > timeouts.step_ms || waits.finality_ms > timeouts.finality_ms;
+        (is_proposal_stale || is_overdue).then_some(ComplaintReason::FinalityTimeout)
     }
 
     fn record_progress(&mut self, now: Time, settings: &Settings, observation: &Observation) {

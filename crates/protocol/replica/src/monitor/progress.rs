@@ -47,13 +47,11 @@ struct Steps {
 pub struct Waits {
     /// For the oldest pending work, from the start of the term.
     pub pending_ms: u64,
-    /// For the first proposal of the term. The other timers start with it.
-    pub entry_ms: u64,
-    /// For the oldest pending work.
+    /// For the oldest pending work, from the term's first proposal.
     pub finality_ms: u64,
     /// For the proof of the lowest unfinalized batch.
     pub proof_ms: u64,
-    /// For the next step of the oldest pending work, unless that is its proof.
+    /// For the term's first TC, and then for the next certificate that the oldest pending work needs.
     pub certificate_ms: u64,
     /// The sum of the oldest batch's waits for votes.
     pub voting_ms: u64,
@@ -163,7 +161,7 @@ impl ProgressTracker {
         };
         let pending_ms = measure_wait(self.pending_since_ms, self.term_start_ms);
         let Some(entry_ms) = self.entry_ms else {
-            return Waits { pending_ms, entry_ms: pending_ms, ..Waits::default() };
+            return Waits { pending_ms, certificate_ms: pending_ms, ..Waits::default() };
         };
         let unproved = observation.proved_height.next()..=observation.ordered_height;
         for batch in self.batches.iter_mut().filter(|batch| !unproved.contains(&batch.height)) {
@@ -173,7 +171,6 @@ impl ProgressTracker {
         let finality_ms = measure_wait(self.pending_since_ms, entry_ms);
         Waits {
             pending_ms,
-            entry_ms: 0,
             finality_ms,
             proof_ms: measure_wait(self.proof_timer.get_start_ms(), entry_ms),
             certificate_ms: measure_wait(self.certificate_timer.get_start_ms(), entry_ms)

@@ -1,14 +1,15 @@
-//! Decides when to try the next leader because votes are slow (rule L4).
+//! Decides when to try the next leader because batches are late (rule L4).
 //!
 //! A follower cannot tell a slow leader from a slow quorum. So slowness only leads to a trial of the
-//! next leader, and trials that recur are delayed exponentially.
+//! next leader, and trials that recur are delayed exponentially. Faulty leaders can cause that
+//! backoff, so it excuses only a latency within promise P8: no overdue batch, and no timeout of rule L3.
 
 use silverbrook_types::Time;
 
 use super::progress::Waits;
 use super::tuning::Timeouts;
 
-/// Each level of backoff doubles the timeouts, and multiplies the slow period by this.
+/// Each level of backoff multiplies the slow period by this.
 const SLOW_PERIOD_FACTOR: u64 = 16;
 const MAX_BACKOFF_LEVEL: u32 = 2;
 
@@ -41,10 +42,16 @@ impl Backoff {
 /// The state of one term.
 #[derive(Default)]
 pub struct SlownessDetector {
-    /// By how much the oldest batch was more often late than timely.
-    late_ms: u64,
-    /// Whether a timer had run for half of its limit at the last check.
-    is_suspected: bool,
+    late: ExcessTimer,
+    overdue: ExcessTimer,
+}
+
+/// Measures by how much a condition has held more often than not.
+#[derive(Default)]
+struct ExcessTimer {
+    excess_ms: u64,
+    /// At the last update.
+    limit_ms: u64,
 }
 
 impl SlownessDetector {
@@ -56,25 +63,23 @@ impl SlownessDetector {
         backoff_level: u32,
         elapsed_ms: u64,
     ) -> bool {
-        let period_ms = timeouts.slow_period_ms * SLOW_PERIOD_FACTOR.pow(backoff_level);
         let is_late =
             waits.voting_ms > timeouts.late_votes_ms || waits.finality_ms > timeouts.late_batch_ms;
-        // The excess lets a complaint outlast a timely moment.
-        self.late_ms = match is_late {
-            true => (self.late_ms + elapsed_ms).min(period_ms + timeouts.certificate_ms),
-            false => self.late_ms.saturating_sub(elapsed_ms),
-        };
-        let timers = [
-            (waits.entry_ms, timeouts.entry_ms << backoff_level),
-            (waits.certificate_ms, timeouts.certificate_ms << backoff_level),
-            (self.late_ms, period_ms),
-        ];
-        self.is_suspected = timers.iter().any(|&(wait_ms, limit_ms)| wait_ms > limit_ms / 2);
-        timers.iter().any(|&(wait_ms, limit_ms)| wait_ms > limit_ms)
+        let is_overdue = waits.finality_ms > timeouts.overdue_batch_ms;
+        self.late.limit_ms = timeouts.slow_period_ms * SLOW_PERIOD_FACTOR.pow(backoff_level);
+        self.overdue.limit_ms = timeouts.slow_period_ms;
+        for (timer, is_running) in [(&mut self.late, is_late), (&mut self.overdue, is_overdue)] {
+            // The margin above the limit lets a complaint outlast a timely moment.
+            timer.excess_ms = match is_running {
+                true => (timer.excess_ms + elapsed_ms).min(timer.limit_ms + timeouts.step_ms),
+                false => timer.excess_ms.saturating_sub(elapsed_ms),
+            };
+        }
+        [&self.late, &self.overdue].iter().any(|timer| timer.excess_ms > timer.limit_ms)
     }
 
-    /// Whether slowness may have ended the term. Other validators' complaints can come before this one's.
+    /// Whether late batches may have ended the term. Other validators' complaints can come before this one's.
     pub fn is_suspected(&self) -> bool {
-        self.is_suspected
+        self.late.excess_ms > self.late.limit_ms / 2
     }
 }

@@ -12,9 +12,7 @@ pub struct ReplacementTuning {
     pub finality_percent: u64,
     /// L3: the time that a proposal may wait for its QC once it is too old for a vote.
     pub stale_proposal_percent: u64,
-    /// L4: the time that a quorum may take to enter a term.
-    pub entry_percent: u64,
-    /// L4: a batch is late once it has waited this long for votes, or this long in all.
+    /// L4: a batch is late once it has waited this long for votes, or this long in all. It is overdue after twice that.
     pub late_votes_percent: u64,
     pub late_batch_percent: u64,
     /// L4: batches may be late for this much longer than they are timely.
@@ -30,8 +28,6 @@ pub struct ReplacementTuning {
     /// L1: the cost of a batch that adds a millisecond to the allowance, and the largest allowance.
     pub cost_per_allowance_ms: u64,
     pub max_allowance_percent: u64,
-    /// L3, L4: the largest allowance for one proof or certificate. A faulty leader can claim it.
-    pub step_allowance_percent: u64,
     /// L1: `T` grows after each run of this many terms that finalize nothing.
     pub terms_per_backoff: u64,
     /// R3: the leader's clock stops once no batch has arrived for this long...
@@ -54,9 +50,8 @@ impl Default for ReplacementTuning {
     fn default() -> Self {
         Self {
             silence_percent: 50,
-            finality_percent: 300,
+            finality_percent: 225,
             stale_proposal_percent: 50,
-            entry_percent: 150,
             late_votes_percent: 50,
             late_batch_percent: 75,
             slow_period_percent: 400,
@@ -66,7 +61,6 @@ impl Default for ReplacementTuning {
             quorum_delay_factor: 4,
             cost_per_allowance_ms: 5,
             max_allowance_percent: 200,
-            step_allowance_percent: 100,
             terms_per_backoff: 8,
             clock_stall_percent: 25,
             clock_stopped_percent: 300,
@@ -80,17 +74,16 @@ impl Default for ReplacementTuning {
     }
 }
 
-/// The limit of each timer at one time, before the backoff of trials.
+/// The limit of each timer at one time.
 #[derive(Clone, Copy, Debug)]
 pub struct Timeouts {
     pub silence_ms: u64,
-    pub proof_ms: u64,
+    pub step_ms: u64,
     pub finality_ms: u64,
     pub stale_proposal_ms: u64,
-    pub entry_ms: u64,
-    pub certificate_ms: u64,
     pub late_votes_ms: u64,
     pub late_batch_ms: u64,
+    pub overdue_batch_ms: u64,
     pub slow_period_ms: u64,
     pub clock_stall_ms: u64,
     pub clock_stopped_ms: u64,
@@ -110,17 +103,14 @@ impl ReplacementTuning {
         let (timeout_ms, allowance_ms) = (deadlines.timeout_ms, deadlines.allowance_ms);
         let scale = |percent: u64| timeout_ms * percent / 100;
         let quorum_ms = self.quorum_delay_factor * response_delay_ms.min(timeout_ms);
-        let step_ms =
-            timeout_ms.max(quorum_ms) + allowance_ms.min(scale(self.step_allowance_percent));
         Timeouts {
             silence_ms: scale(self.silence_percent) + allowance_ms / 4,
-            proof_ms: step_ms,
-            finality_ms: scale(self.finality_percent) + allowance_ms + quorum_ms,
+            step_ms: timeout_ms.max(quorum_ms) + allowance_ms.min(timeout_ms),
+            finality_ms: scale(self.finality_percent).max(timeout_ms + quorum_ms) + allowance_ms,
             stale_proposal_ms: scale(self.stale_proposal_percent),
-            entry_ms: scale(self.entry_percent).max(quorum_ms),
-            certificate_ms: step_ms,
             late_votes_ms: scale(self.late_votes_percent).max(quorum_ms) + deadlines.load_ms / 4,
-            late_batch_ms: scale(self.late_batch_percent).max(quorum_ms) + allowance_ms,
+            late_batch_ms: scale(self.late_batch_percent).max(quorum_ms) + deadlines.load_ms,
+            overdue_batch_ms: scale(2 * self.late_batch_percent).max(quorum_ms) + allowance_ms,
             slow_period_ms: scale(self.slow_period_percent),
             clock_stall_ms: scale(self.clock_stall_percent),
             clock_stopped_ms: scale(self.clock_stopped_percent),

@@ -128,7 +128,7 @@ fn l1_each_term_has_a_whole_timeout_which_grows_only_after_eight_failures_until_
         let expected_ms = if term < 8 { 1010 } else { 2010 };
         assert_eq!(
             fixture.wait_for_complaint(Fixture::receive_message),
-            Some((expected_ms, SlowFinality))
+            Some((expected_ms, FinalityTimeout))
         );
     }
     assert_eq!(fixture.wait_for_complaint(Fixture::certify_round), None);
@@ -170,6 +170,20 @@ fn l4_two_trials_are_prompt_and_later_ones_back_off_until_they_are_forgotten() {
 }
 
 #[test]
+fn l4_backoff_excuses_no_overdue_batches_and_no_missing_certificate() {
+    let mut fixture = Fixture::create_idle();
+    (0..5).for_each(|_| _ = fixture.run_term(900).unwrap());
+    for _ in 0..8 {
+        assert_eq!(fixture.run_term(1600), Some((5510, SlowFinality)));
+    }
+    for _ in 0..7 {
+        fixture.enter_term();
+        let complaint = fixture.wait_for_complaint(Fixture::receive_message);
+        assert_eq!(complaint, Some((1010, FinalityTimeout)));
+    }
+}
+
+#[test]
 fn l4_slow_quorum_excuses_slow_votes_up_to_a_limit() {
     for (quorum_delay_ms, finality_ms, is_excused) in
         [(100, 900, false), (650, 2100, true), (60_000, 3900, true), (60_000, 4500, false)]
@@ -181,8 +195,8 @@ fn l4_slow_quorum_excuses_slow_votes_up_to_a_limit() {
 }
 
 #[test]
-fn l4_first_timeouts_start_when_a_quorum_has_entered_the_term() {
-    for (entry_ms, expected_ms) in [(100, 1110), (1400, 2410), (5000, 1510)] {
+fn l3_first_timeouts_start_when_a_quorum_has_entered_the_term() {
+    for (entry_ms, expected_ms) in [(100, 1110), (900, 1910), (5000, 1010)] {
         let mut fixture = Fixture::create_idle();
         let start_ms = fixture.now.monotonic_ms;
         fixture.monitor.start_term(fixture.now, &SETTINGS);
@@ -190,7 +204,7 @@ fn l4_first_timeouts_start_when_a_quorum_has_entered_the_term() {
             fixture.receive_message();
             fixture.observation.has_proposal = fixture.now.since(start_ms) >= entry_ms;
         });
-        assert_eq!(complaint, Some((expected_ms, SlowFinality)));
+        assert_eq!(complaint, Some((expected_ms, FinalityTimeout)));
     }
 }
 
@@ -259,6 +273,13 @@ fn l4_leader_cannot_raise_the_load_with_fewer_and_larger_batches() {
 }
 
 #[test]
+fn l4_rare_large_batches_excuse_only_their_load() {
+    let complaint = Fixture::create_idle()
+        .wait_for_complaint(|fixture| fixture.run_pipeline(500, 10_000, (1900, 1900)));
+    assert_eq!(complaint.map(|(_, reason)| reason), Some(SlowFinality));
+}
+
+#[test]
 fn l4_timely_moments_do_not_excuse_a_leader_that_is_late_most_of_the_time() {
     let mut fixture = Fixture::create_idle();
     let mut run_period = |late_percent| {
@@ -283,7 +304,7 @@ fn l4_complaint_lapses_soon_after_a_long_slow_period() {
 
 #[test]
 fn l3_batch_may_wait_for_earlier_ones_only_until_the_finality_timeout() {
-    for (cost, expected_ms) in [(0, 3010), (1000, 3210), (80_000, 5010)] {
+    for (cost, expected_ms) in [(0, 2260), (1000, 2460), (80_000, 4260)] {
         let (mut fixture, mut step) = (Fixture::create_idle(), 0);
         fixture.observation.ordered_height = Height(20);
         (1..=20).for_each(|height| fixture.monitor.append_batch(fixture.now, Height(height), cost));
@@ -324,6 +345,8 @@ fn r3_clock_stops_in_a_stall_only_if_a_batch_is_proposed() {
 #[test]
 fn r3_leader_with_rare_batches_cannot_stop_the_clock_for_more_than_half_of_the_time() {
     let mut fixture = Fixture::create_idle();
+    // Otherwise such batches lead to a trial, and the clock runs while a complaint stands.
+    fixture.observation.quorum_delay_ms = 500;
     let start_ms = fixture.read_clock_ms();
     for _ in 0..6 {
         let complaint =
@@ -345,11 +368,11 @@ fn l3_leader_is_not_blamed_while_no_peer_answers_promptly() {
 }
 
 #[test]
-fn l4_each_proposal_has_its_own_timeout() {
+fn l3_each_proposal_has_its_own_timeout() {
     let mut fixture = Fixture::create_idle();
     fixture.observation.has_proposal = true;
     assert_eq!(fixture.wait_for_complaint(Fixture::certify_round), None);
-    assert_eq!(fixture.wait_for_complaint(Fixture::receive_message), Some((1010, SlowFinality)));
+    assert_eq!(fixture.wait_for_complaint(Fixture::receive_message), Some((1010, FinalityTimeout)));
 }
 
 #[test]

@@ -2,7 +2,9 @@
 
 use silverbrook_adversary::Kind;
 use silverbrook_replica::ComplaintReason;
-use silverbrook_simulator::{Case, CaseOptions, DELAY_BOUND_MS, Fault, Report, Scenario};
+use silverbrook_simulator::{
+    Case, CaseOptions, DELAY_BOUND_MS, Fault, Report, Scenario, TERM_DELAY_BOUND_MS,
+};
 
 use crate::support::check_seeds;
 
@@ -87,7 +89,8 @@ fn worst_strategy_of_the_search_holds_no_request_beyond_the_bound_of_one_leader(
         scenario
     };
     check_seeds(4, create_scenario, |_, report| {
-        report.honest_replacement_count == 0 && report.get_longest_held_ms() <= MAX_HELD_MS
+        (report.term, report.honest_replacement_count) == (1, 0)
+            && report.get_longest_held_ms() <= MAX_HELD_MS
     });
 }
 
@@ -108,11 +111,22 @@ fn is_settled_within_usual_delay(_: &Scenario, report: &Report) -> bool {
     report.get_period_percentile_ms(SETTLED_MS.., 100) <= DELAY_BOUND_MS
 }
 
-// A known failure: the fourth leader keeps its term with a p50 of 2.7 s, expected at most 1.75 s.
 #[test]
-#[should_panic(expected = "seeds failed")]
 fn leader_that_delays_certificates_is_replaced_after_three_that_did() {
     check_seeds(2, |seed| create_late_certificates(seed, 4, 2500), is_settled_within_usual_delay);
+}
+
+/// Each first finalizes its predecessor's batches, so no request waits for two of them.
+#[test]
+fn fifth_leader_that_withholds_certificates_costs_no_more_than_the_first() {
+    check_seeds(
+        2,
+        |seed| create_late_certificates(seed, 5, 60_000),
+        |_, report| {
+            report.term == 5
+                && report.get_percentile_ms(100) <= DELAY_BOUND_MS + TERM_DELAY_BOUND_MS
+        },
+    );
 }
 
 #[test]
