@@ -92,6 +92,8 @@ pub enum ErrorCode {
     ResultPending,
     /// Gateway only: the request expired without executing.
     RequestExpired,
+    /// Gateway only: the ledger's time has passed the call's deadline, and its key is unused. This is final.
+    DeadlinePassed,
     Internal,
     /// A code from a later release.
     #[serde(other)]
@@ -113,6 +115,7 @@ impl ErrorCode {
             | Self::KeyConflict
             | Self::StaleCheckedHeight
             | Self::WrongTimeline
+            | Self::DeadlinePassed
             | Self::HistoryDiscarded => 409,
             Self::HistoryPruned => 410,
             Self::BodyTooLarge => 413,

@@ -4,13 +4,14 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
+use itertools::Itertools;
 use silverbrook_types::limits::MAX_REQUEST_OPERATIONS;
-use silverbrook_types::{Call, MemberIndex, Operation, ValidatorIndex};
+use silverbrook_types::{Call, Height, Lane, MemberIndex, Operation, ValidatorIndex};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 
 use crate::grouping::{GroupReceiver, MAX_REQUESTS_IN_FLIGHT};
 use crate::window::SendWindow;
-use crate::{Client, ClientError, Completion, DEFAULT_EXPIRY, RequestSigner};
+use crate::{Client, ClientError, Completion, DEFAULT_EXPIRY, RequestSigner, get_unix_time_ms};
 
 #[derive(Clone, Copy, Debug)]
 pub struct BatcherConfig {
@@ -50,6 +51,7 @@ pub struct Ticket(oneshot::Receiver<Completion>);
 
 struct Entry {
     operations: Vec<Operation>,
+    deadline_ms: Option<u64>,
     result: oneshot::Sender<Completion>,
     _capacity: OwnedSemaphorePermit,
 }
@@ -103,10 +105,20 @@ impl Batcher {
         &self,
         operations: Vec<Operation>,
     ) -> Result<Completion, ClientError> {
+        self.submit_with_deadline(operations, None).await
+    }
+
+    /// Like [`Self::submit_operations`]. No batch whose timestamp is after the Unix time `deadline_ms` executes
+    /// the operations, and their result is then [`Completion::Expired`].
+    pub async fn submit_with_deadline(
+        &self,
+        operations: Vec<Operation>,
+        deadline_ms: Option<u64>,
+    ) -> Result<Completion, ClientError> {
         let operations = self.signer.check_operations(operations)?;
         let capacity = self.capacity.clone().acquire_many_owned(operations.len() as u32).await;
         let capacity = capacity.expect("the semaphore is never closed");
-        Ok(self.push_entry(operations, capacity).wait_for_completion().await)
+        Ok(self.push_entry(operations, deadline_ms, capacity).wait_for_completion().await)
     }
 
     /// Like [`Self::submit_operations`], but returns at once, and fails if the queue is full.
@@ -120,14 +132,19 @@ impl Batcher {
         }
         let capacity = self.capacity.clone().try_acquire_many_owned(operations.len() as u32);
         let limit = self.config.max_pending_operations as usize;
-        Ok(self.push_entry(operations, capacity.map_err(|_| ClientError::QueueFull(limit))?))
+        Ok(self.push_entry(operations, None, capacity.map_err(|_| ClientError::QueueFull(limit))?))
     }
 
-    fn push_entry(&self, operations: Vec<Operation>, capacity: OwnedSemaphorePermit) -> Ticket {
+    fn push_entry(
+        &self,
+        operations: Vec<Operation>,
+        deadline_ms: Option<u64>,
+        capacity: OwnedSemaphorePermit,
+    ) -> Ticket {
         let (result, ticket) = oneshot::channel();
         self.unsent_count.fetch_add(operations.len(), Ordering::Relaxed);
         // Sending fails only while the runtime shuts down.
-        _ = self.queue.send(Entry { operations, result, _capacity: capacity });
+        _ = self.queue.send(Entry { operations, deadline_ms, result, _capacity: capacity });
         Ticket(ticket)
     }
 }
@@ -153,27 +170,47 @@ async fn send_requests(
     let request_permits = Arc::new(Semaphore::new(MAX_REQUESTS_IN_FLIGHT));
     loop {
         window.wait_for_capacity().await;
-        let permit = request_permits.clone().acquire_owned().await;
+        let permit = Arc::new(request_permits.clone().acquire_owned().await);
         let in_flight_count = MAX_REQUESTS_IN_FLIGHT - request_permits.available_permits();
         let Some(entries) = groups.receive_group(in_flight_count).await else { return };
-        let calls = (entries.iter())
-            .map(|entry| Call { operations: entry.operations.clone(), ..Call::default() });
-        let request = signer.sign_keyless_calls(calls.collect(), config.expiry);
-        let request = request.expect("each entry and the expiry were checked before");
-        let operation_count = request.request.operations.len();
-        window.record_sent(operation_count);
-        unsent_count.fetch_sub(operation_count, Ordering::Relaxed);
-        let (client, window) = (client.clone(), window.clone());
-        tokio::spawn(async move {
-            let completion = client.submit_request(request, config.timeout).await;
-            window.record_completed(operation_count, matches!(completion, Completion::Saved(_)));
-            let mut start = 0;
-            for (call_index, entry) in entries.into_iter().enumerate() {
-                let range = start..start + entry.operations.len();
-                start = range.end;
-                _ = entry.result.send(completion.select_call(call_index, range));
+        // A request expires as a whole, so it has only entries with one deadline.
+        let (now_ms, lifetime_ms) = (get_unix_time_ms(), config.expiry.as_millis() as u64);
+        let get_deadline =
+            |entry: &Entry| entry.deadline_ms.filter(|&it| it < now_ms + lifetime_ms);
+        for (deadline_ms, entries) in entries.into_iter().into_group_map_by(get_deadline) {
+            let operation_count = entries.iter().map(|entry| entry.operations.len()).sum();
+            unsent_count.fetch_sub(operation_count, Ordering::Relaxed);
+            if deadline_ms.is_some_and(|deadline_ms| deadline_ms < now_ms) {
+                entries.into_iter().for_each(|entry| _ = entry.result.send(Completion::Expired));
+                continue;
             }
-            drop(permit);
-        });
+            let calls = (entries.iter())
+                .map(|entry| Call { operations: entry.operations.clone(), ..Call::default() });
+            let request =
+                match deadline_ms.map(|it| client.epochs().get_clock().to_timestamp_ms(it)) {
+                    Some(expiry_ms) => signer.sign_calls(calls, Lane::Keys, Height(0), expiry_ms),
+                    None => signer.sign_keyless_calls(calls.collect(), config.expiry),
+                };
+            let request = request.expect("each entry and the expiry were checked before");
+            window.record_sent(operation_count);
+            let (client, window, permit) = (client.clone(), window.clone(), permit.clone());
+            tokio::spawn(async move {
+                let completion = client.submit_request(request, config.timeout).await;
+                window
+                    .record_completed(operation_count, matches!(completion, Completion::Saved(_)));
+                report_completion(entries, &completion);
+                drop(permit);
+            });
+        }
+    }
+}
+
+/// `entries` are the calls of the request, in order.
+fn report_completion(entries: Vec<Entry>, completion: &Completion) {
+    let mut start = 0;
+    for (call_index, entry) in entries.into_iter().enumerate() {
+        let range = start..start + entry.operations.len();
+        start = range.end;
+        _ = entry.result.send(completion.select_call(call_index, range));
     }
 }

@@ -4,6 +4,7 @@ use axum::body::Bytes;
 use axum::extract::{FromRequest, Request};
 use serde::{Deserialize, Deserializer, Serialize};
 use silverbrook_api::{ErrorCode, Problem};
+use silverbrook_client::Rfc3339Time;
 use silverbrook_runs::PaymentRow;
 use silverbrook_submitter::CallRecord;
 use silverbrook_types::{AccountId, Amount, Call, Height, Outcome, Reference, RequestId, Transfer};
@@ -15,6 +16,10 @@ pub struct TransferList {
     /// Executed in this order, in one batch.
     #[schema(min_items = 1, max_items = 1024)]
     pub transfers: Vec<TransferBody>,
+    /// No batch with a later timestamp executes the call, which then gets `deadline_passed`. Give every
+    /// attempt of a key the same one.
+    #[schema(value_type = Option<String>, format = DateTime, nullable = false)]
+    pub deadline: Option<Rfc3339Time>,
 }
 
 #[derive(Debug, Serialize, Deserialize, ToSchema)]

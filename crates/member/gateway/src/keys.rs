@@ -7,10 +7,10 @@
 use std::time::Duration;
 
 use silverbrook_api::{Cursor, ErrorCode, Problem};
-use silverbrook_client::ProofFile;
+use silverbrook_client::{ProofFile, Rfc3339Time};
 use silverbrook_submitter::{CallGuard, CallHandle, CallRecord, IdempotencyKey, Resolution};
 use silverbrook_types::{Call, Height};
-use tokio::time::{Instant, timeout_at};
+use tokio::time::Instant;
 
 use crate::GatewayError;
 use crate::compatibility::{Location, Release1Store};
@@ -38,11 +38,13 @@ pub struct KeyAccess<'a> {
     gateway: &'a GatewayState,
     token: &'a Token,
     key: &'a IdempotencyKey,
-    deadline: Instant,
+    timeout_at: Instant,
     /// The height of the key cache when the gateway accepted the HTTP call. A later refusal ends it.
     pub accepted_height: Height,
     /// For each submission.
     pub guard: CallGuard,
+    /// For each submission.
+    pub deadline: Option<Rfc3339Time>,
     /// Set for an open run's own access, whose look-ups must not wait for that run.
     pub is_open_run: bool,
 }
@@ -58,9 +60,10 @@ impl<'a> KeyAccess<'a> {
             gateway,
             token,
             key,
-            deadline: Instant::now() + timeout,
+            timeout_at: Instant::now() + timeout,
             accepted_height: gateway.submitter.get_status().height,
             guard: CallGuard::default(),
+            deadline: None,
             is_open_run: false,
         }
     }
@@ -72,7 +75,8 @@ impl<'a> KeyAccess<'a> {
             Ok(()) => self.attempt_call(&call, Intent::Pay).await,
             Err(problem) if problem.code == ErrorCode::Malformed => {
                 match Box::pin(self.find_status(&call)).await? {
-                    KeyStatus::Unused | KeyStatus::Resolved(Resolution::Expired) => Err(problem),
+                    KeyStatus::Unused => Err(problem),
+                    KeyStatus::Resolved(resolution) if resolution.is_expired() => Err(problem),
                     status => Ok(status),
                 }
             }
@@ -122,7 +126,7 @@ impl<'a> KeyAccess<'a> {
             let Some(run) = earlier_run.or_else(watch_run).filter(|_| !status.is_in_use()) else {
                 return Ok(status);
             };
-            if timeout_at(self.deadline, run).await.is_err() {
+            if tokio::time::timeout_at(self.timeout_at, run).await.is_err() {
                 return Ok(KeyStatus::Pending);
             }
         }
@@ -141,7 +145,7 @@ impl<'a> KeyAccess<'a> {
             let is_reader = self.token.is_read_only() && call.is_none();
             let may_see_first =
                 !is_foreign || record.is_some_and(|record| self.is_shared(record)) || is_reader;
-            let is_expired = matches!(own, KeyStatus::Resolved(Resolution::Expired));
+            let is_expired = matches!(&own, KeyStatus::Resolved(it) if it.is_expired());
             if !may_see_first || own.is_in_use() || (is_expired && !is_foreign) {
                 return Ok(own);
             }
@@ -267,6 +271,7 @@ impl<'a> KeyAccess<'a> {
     ) -> Result<KeyStatus> {
         let submission = (self.token.create_submission(key, call))
             .with_guard(self.guard.clone())
+            .with_deadline(self.deadline.map(Rfc3339Time::to_unix_ms))
             .with_accepted_height(self.accepted_height);
         let submitter = &self.gateway.submitter;
         Ok(match intent {
@@ -289,7 +294,7 @@ impl<'a> KeyAccess<'a> {
     }
 
     pub fn get_timeout(&self) -> Duration {
-        self.deadline.saturating_duration_since(Instant::now())
+        self.timeout_at.saturating_duration_since(Instant::now())
     }
 
     fn is_below_horizon(&self) -> bool {

@@ -17,6 +17,7 @@ use axum::response::{IntoResponse, Response};
 use serde::Deserialize;
 use silverbrook_api::server::{ProblemResponse, Query};
 use silverbrook_api::{ErrorCode, Problem, convert_wait};
+use silverbrook_client::Rfc3339Time;
 use silverbrook_runs::{
     ControlTotals, LedgerTime, PayeeCache, PaymentFile, RowReport, RunError, Turn, WOULD_APPLY,
     format_time, predict_file,
@@ -61,6 +62,9 @@ pub struct RunQuery {
     repeat: bool,
     /// No row was paid in history that was pruned before this gateway read it.
     ignore_pruned: bool,
+    /// No batch with a later timestamp pays the file, which then gets `deadline_passed`.
+    #[param(value_type = Option<String>, format = DateTime)]
+    deadline: Option<Rfc3339Time>,
     /// Send nothing. Unless the key is saved, the response has the outcomes at the current balances.
     dry_run: bool,
     /// `report` has every row with its status and position. `rejected` has the rejected rows with
@@ -120,7 +124,8 @@ pub async fn submit_run(
     let body = body.map_err(|error| Problem::new(ErrorCode::Malformed, error.body_text()))?;
     let file = block_in_place(|| parse_file(&body, &query).map(Arc::new))
         .map_err(|detail| Problem::new(ErrorCode::Malformed, detail))?;
-    let list = TransferList { transfers: file.rows().iter().map(Into::into).collect() };
+    let list =
+        TransferList { transfers: file.rows().iter().map(Into::into).collect(), deadline: None };
     if !query.dry_run {
         caller.log_call(&gateway, CallEvent::Transfers { transfers: &list.transfers })?;
     }
@@ -241,7 +246,7 @@ impl Run {
     fn create_access(&self, timeout: Duration) -> KeyAccess<'_> {
         let mut access =
             KeyAccess::new(&self.gateway, &self.caller.token, &self.caller.key, timeout);
-        access.accepted_height = self.accepted_height;
+        (access.accepted_height, access.deadline) = (self.accepted_height, self.query.deadline);
         access
     }
 

@@ -10,6 +10,7 @@ use axum::http::request::Parts;
 use axum::{Extension, Json};
 use silverbrook_api::server::{Path, ProblemResponse, Query};
 use silverbrook_api::{ErrorCode, Problem, WaitQuery, convert_wait};
+use silverbrook_client::Rfc3339Time;
 use silverbrook_submitter::{CallRecord, IdempotencyKey, Resolution, UnsentReason};
 use silverbrook_types::{Call, Operation};
 use utoipa::{IntoParams, ToSchema};
@@ -62,7 +63,8 @@ pub async fn submit_transfers(
     let Json(list) =
         body.map_err(|rejection| Problem::new(ErrorCode::Malformed, rejection.body_text()))?;
     caller.log_call(&gateway, CallEvent::Transfers { transfers: &list.transfers })?;
-    caller.submit_call(&gateway, list.into(), query).await
+    let deadline = list.deadline;
+    caller.submit_call(&gateway, list.into(), deadline, query).await
 }
 
 /// Open an account
@@ -78,7 +80,7 @@ pub async fn open_account(
 ) -> Saved {
     caller.log_call(&gateway, CallEvent::OpenAccount)?;
     let call = Call { operations: vec![Operation::OpenAccount], ..Call::default() };
-    caller.submit_call(&gateway, call, query).await
+    caller.submit_call(&gateway, call, None, query).await
 }
 
 /// Look up the result of an idempotency key
@@ -126,9 +128,17 @@ impl<S: Sync> FromRequestParts<S> for Caller {
 }
 
 impl Caller {
-    async fn submit_call(&self, gateway: &Gateway, call: Call, query: WaitQuery) -> Saved {
+    async fn submit_call(
+        &self,
+        gateway: &Gateway,
+        call: Call,
+        deadline: Option<Rfc3339Time>,
+        query: WaitQuery,
+    ) -> Saved {
         let start = Instant::now();
-        let access = KeyAccess::new(gateway, &self.token, &self.key, convert_wait(query.wait_ms));
+        let mut access =
+            KeyAccess::new(gateway, &self.token, &self.key, convert_wait(query.wait_ms));
+        access.deadline = deadline;
         let record =
             access.submit_call(call).await.and_then(|status| convert_status(gateway, status));
         let result = record.map(|record| SavedSubmission::from(&*record));
@@ -148,7 +158,7 @@ impl Caller {
         // A refusal of this call says nothing about an earlier one with its key.
         let is_unresolved = |problem: &Problem| match problem.code {
             ErrorCode::ResultPending => true,
-            ErrorCode::RequestExpired => false,
+            ErrorCode::RequestExpired | ErrorCode::DeadlinePassed => false,
             _ => self.has_earlier_call.load(Ordering::Relaxed),
         };
         if self.get_call_log(gateway).is_some() && result.is_err_and(is_unresolved) {
@@ -211,6 +221,11 @@ pub fn convert_status(gateway: &Gateway, status: KeyStatus) -> Result<Arc<CallRe
             let detail =
                 "this gateway's attempt ended without executing; post it again with the same key";
             Problem::new(ErrorCode::RequestExpired, detail).with_retry_after(0)
+        }
+        KeyStatus::Resolved(Resolution::DeadlinePassed) => {
+            let detail = "the ledger's time has passed the call's deadline, and its key is unused, so \
+                no attempt with that deadline executes";
+            Problem::new(ErrorCode::DeadlinePassed, detail)
         }
         KeyStatus::Resolved(Resolution::Refused) => {
             let detail = "a gateway has refused this key with 403 meanwhile, so this attempt never \

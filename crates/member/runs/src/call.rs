@@ -13,6 +13,7 @@ use uuid::Uuid;
 
 use crate::error::Result;
 use crate::guard::{Attachment, create_call_guard};
+use crate::ledger::select_expiry_ms;
 use crate::matching::{Class, Matcher};
 use crate::programs::ProgramPayments;
 use crate::sender::{RequestEnd, Sender, is_key_used};
@@ -31,6 +32,8 @@ pub struct CallOptions {
     /// A call without a reference is refused only once for each equal one. Scripts probe a devnet with
     /// equal calls, and have no flag for the one after a timeout.
     pub refuses_once: bool,
+    /// No batch whose timestamp is after this Unix time executes the call.
+    pub deadline_ms: Option<u64>,
 }
 
 #[derive(Debug)]
@@ -39,6 +42,8 @@ pub enum CallEnd {
     /// By an earlier command.
     SavedEarlier(SavedCall),
     Expired,
+    /// No attempt with the call's deadline executes.
+    DeadlinePassed,
     /// With the cause.
     Unknown(String),
 }
@@ -103,11 +108,21 @@ impl<L: Ledger> CallChecker<'_, L> {
             calls.extend(self.check_at(checked).await?.create_calls(key));
             let mut sender = Sender::new(ledger, Lane::Keys, checked);
             sender.previous_id = previous_id;
-            let expiry_ms = *first_expiry_ms.get_or_insert(ledger.compute_expiry_ms(expiry));
+            // An earlier request was preempted, so it cannot execute either.
+            let Some(expiry_ms) = select_expiry_ms(ledger, expiry, options.deadline_ms) else {
+                return Ok(CallEnd::DeadlinePassed);
+            };
+            let expiry_ms = *first_expiry_ms.get_or_insert(expiry_ms);
             report_request(sender.start_request((), calls, expiry_ms, deadline)?);
             match sender.wait_for_ends().await.remove(0).1 {
                 RequestEnd::Saved(mut calls, _) => return Ok(CallEnd::Saved(calls.swap_remove(0))),
                 RequestEnd::Preempted(last_id) => previous_id = last_id,
+                RequestEnd::Expired
+                    if options.deadline_ms.map(|it| ledger.convert_unix_ms(it))
+                        == Some(expiry_ms) =>
+                {
+                    return Ok(CallEnd::DeadlinePassed);
+                }
                 RequestEnd::Expired => return Ok(CallEnd::Expired),
                 RequestEnd::Unknown(cause) => return Ok(CallEnd::Unknown(cause)),
             }
@@ -125,7 +140,7 @@ impl<L: Ledger> CallChecker<'_, L> {
             // Its result says nothing about an attempt without a key.
             _ if parse_generated_key(&self.options.key).is_none() => return Ok(()),
             CallEnd::Saved(saved) | CallEnd::SavedEarlier(saved) => Some(saved.clone()),
-            CallEnd::Expired => None,
+            CallEnd::Expired | CallEnd::DeadlinePassed => None,
         };
         self.index.mark_call_reported(key, saved.as_ref())
     }

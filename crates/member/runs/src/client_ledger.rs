@@ -98,6 +98,10 @@ impl Ledger for ClientLedger {
         self.client.compute_expiry_ms(lifetime)
     }
 
+    fn convert_unix_ms(&self, unix_ms: u64) -> u64 {
+        self.client.epochs().get_clock().to_timestamp_ms(unix_ms)
+    }
+
     fn get_epoch(&self) -> EpochId {
         let epochs = self.client.epochs();
         EpochId::find(epochs, epochs.get_latest().epoch()).expect("the latest epoch is known")

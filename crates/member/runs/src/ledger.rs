@@ -69,6 +69,17 @@ pub(crate) async fn read_checked_requests(
     Ok(CheckedPage { rows, keys_gap, has_links })
 }
 
+/// The expiry of a request with `lifetime` whose payments have the Unix time `deadline_ms` as their deadline.
+/// `None` if that has passed.
+pub(crate) fn select_expiry_ms(
+    ledger: &impl Ledger,
+    lifetime: Duration,
+    deadline_ms: Option<u64>,
+) -> Option<u64> {
+    let last_ms = deadline_ms.map_or(u64::MAX, |time_ms| ledger.convert_unix_ms(time_ms));
+    (ledger.get_time_ms() <= last_ms).then(|| ledger.compute_expiry_ms(lifetime).min(last_ms))
+}
+
 #[expect(async_fn_in_trait, reason = "a command drives these futures on one thread")]
 pub trait Ledger {
     fn member(&self) -> MemberIndex;
@@ -80,6 +91,9 @@ pub trait Ledger {
 
     /// The value of [`Self::get_time_ms`] after `lifetime`.
     fn compute_expiry_ms(&self, lifetime: Duration) -> u64;
+
+    /// The Unix time `unix_ms` on the scale of header timestamps.
+    fn convert_unix_ms(&self, unix_ms: u64) -> u64;
 
     /// The latest epoch that this host knows.
     fn get_epoch(&self) -> EpochId;

@@ -16,6 +16,7 @@ use tokio::time::Instant;
 
 use crate::error::Result;
 use crate::guard::list_run_guards;
+use crate::ledger::select_expiry_ms;
 use crate::name::RunId;
 use crate::payment::{Payment, create_empty_call};
 use crate::plan::{Plan, plan_run};
@@ -42,6 +43,8 @@ pub struct RunOptions {
     pub concurrency: Option<usize>,
     /// For each request.
     pub timeout: Duration,
+    /// No batch whose timestamp is after this Unix time executes a row.
+    pub deadline_ms: Option<u64>,
 }
 
 pub struct RunResult {
@@ -63,6 +66,8 @@ pub enum RunEnd {
     /// Nothing was sent, because only some rows would apply.
     Partial,
     Expired,
+    /// The rows that are not saved are unsent or expired.
+    DeadlinePassed,
     /// A request may still execute. With the cause.
     Unknown(String),
     /// After some requests were saved.
@@ -302,6 +307,7 @@ impl<L: Ledger> RunPayment<'_, L> {
         report_progress: impl Fn(usize),
     ) -> Result<Option<RunEnd>> {
         let (guard_keys, timeout) = (list_run_guards(), self.options.timeout);
+        let (lifetime, deadline_ms) = (DEFAULT_EXPIRY.min(timeout / 2), self.options.deadline_ms);
         let mut sender = Sender::new(self.ledger, Lane::Rows, self.checked);
         let mut opening = Some(Header::Opening {
             name: self.result.name.clone(),
@@ -317,6 +323,10 @@ impl<L: Ledger> RunPayment<'_, L> {
                 && !due.is_empty()
                 && let Some(guards) = free_guards.pop()
             {
+                let Some(expiry_ms) = select_expiry_ms(self.ledger, lifetime, deadline_ms) else {
+                    end = Some(RunEnd::DeadlinePassed);
+                    break;
+                };
                 let header = opening.take().unwrap_or(Header::Continuation(self.result.name.id));
                 let mut header_calls = header.encode_calls(guards);
                 let payments;
@@ -325,11 +335,10 @@ impl<L: Ledger> RunPayment<'_, L> {
                 let reservation = self.turn.get_reservation().filter(|_| due.is_empty());
                 header_calls.extend(reservation.map(create_empty_call));
                 let calls = payments.iter().flat_map(|&index| self.create_calls(index));
-                let (calls, expiry) = (calls.chain(header_calls), DEFAULT_EXPIRY.min(timeout / 2));
                 sender.start_request(
                     (payments, guards),
-                    calls.collect(),
-                    self.ledger.compute_expiry_ms(expiry),
+                    calls.chain(header_calls).collect(),
+                    expiry_ms,
                     Instant::now() + timeout,
                 )?;
             }
@@ -351,7 +360,8 @@ impl<L: Ledger> RunPayment<'_, L> {
                     RequestEnd::Preempted(_) => (is_outdated, has_lost) = (true, true),
                     RequestEnd::Expired => {
                         self.set_states(payments, RowState::Expired);
-                        end = Some(RunEnd::Expired);
+                        let expiry_ms = select_expiry_ms(self.ledger, lifetime, deadline_ms);
+                        end = Some(expiry_ms.map_or(RunEnd::DeadlinePassed, |_| RunEnd::Expired));
                     }
                     RequestEnd::Unknown(cause) => {
                         self.set_states(payments, RowState::Unknown);

@@ -59,7 +59,8 @@ impl State {
         let view = *self.view.borrow();
         submission.extension.accepted_height.get_or_insert(view.cursor.height);
         let accepted = AcceptedCall {
-            expiry_ms: self.compute_call_expiry_ms(&submission),
+            expiry_ms: (self.compute_call_expiry_ms(&submission))
+                .min(self.find_deadline_timestamp_ms(&submission).unwrap_or(u64::MAX)),
             submission,
             accepted_ms: accepted_ms.unwrap_or_else(get_unix_time_ms),
         };
@@ -124,8 +125,9 @@ impl State {
             Some(Resolution::Unsent(UnsentReason::Release1MayPay))
         } else if submission.extension.has_backslash {
             Some(Resolution::Unsent(UnsentReason::Backslash))
-        } else if checked.timestamp_ms > accepted.get_latest_expiry_ms()
-            || submission.limit.is_some_and(|(budget, _)| self.is_budget_pruned(budget))
+        } else if let Some(resolution) = self.find_expiry(accepted, checked.timestamp_ms) {
+            Some(resolution)
+        } else if submission.limit.is_some_and(|(budget, _)| self.is_budget_pruned(budget))
             || self.is_guard_outdated(&submission.extension.guard, checked)?
         {
             Some(Resolution::Expired)

@@ -101,7 +101,7 @@ async fn run_barriers_with_limit(state: &State, max_polled_validators: usize) ->
 }
 
 /// Returns whether a new request was saved. Its receipt raises the client's verified height.
-async fn save_placeholder(state: &State) -> bool {
+pub(crate) async fn save_placeholder(state: &State) -> bool {
     let operations = vec![Operation::PLACEHOLDER];
     let Ok(request) = state.signer.sign_request(operations, state.config.expiry) else {
         return false;

@@ -17,6 +17,7 @@ mod barrier;
 mod cache;
 mod checkpoint;
 mod compatibility;
+mod deadline;
 mod disk;
 mod follower;
 mod guard;
@@ -161,6 +162,8 @@ struct State {
     poll_requested: Notify,
     quorum: QuorumMonitor,
     barrier: HeightBarrier,
+    /// Held while a placeholder advances the ledger's time.
+    time_probe: tokio::sync::Mutex<()>,
     refusals: Refusals,
     /// The client had verified this height, and knew no later epoch, at the last `check_history`. The
     /// digest is that of the height's header.
@@ -315,8 +318,8 @@ impl Submitter {
                     Some(CallState::Resolved(Resolution::Unsent(UnsentReason::Release1MayPay)))
                 }
                 false => accepted
-                    .filter(|call| timestamp_ms > call.get_latest_expiry_ms())
-                    .map(|_| CallState::Resolved(Resolution::Expired)),
+                    .and_then(|call| state.find_expiry(&call, timestamp_ms))
+                    .map(CallState::Resolved),
             };
         }
         Ok(found.map(|found| CallHandle::new(found, None)))
@@ -486,6 +489,7 @@ impl State {
             poll_requested: Notify::new(),
             quorum: QuorumMonitor::default(),
             barrier: HeightBarrier::default(),
+            time_probe: Default::default(),
             refusals: Refusals::new(cached_height),
             checkpoints: Checkpoints::new(stored_height),
             follower_error: Mutex::default(),

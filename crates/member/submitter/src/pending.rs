@@ -23,6 +23,7 @@ struct SubmissionSummary {
     content_digest: ContentDigest,
     annotation: Vec<u8>,
     is_refusal: bool,
+    deadline_ms: Option<u64>,
 }
 
 #[derive(Clone)]
@@ -63,6 +64,8 @@ impl CallHandle {
             (Resolution::LimitExceeded { .. } | Resolution::Refused, _) if !is_own => {
                 Resolution::Expired
             }
+            // The holder's own deadline may be later.
+            (Resolution::DeadlinePassed, Some(_)) if !is_own => Resolution::Expired,
             _ => resolution.clone(),
         })
     }
@@ -74,6 +77,7 @@ impl SubmissionSummary {
             content_digest: submission.content_digest,
             annotation: submission.call.annotation.clone(),
             is_refusal: submission.is_refusal(),
+            deadline_ms: submission.extension.deadline_ms,
         }
     }
 }

@@ -47,6 +47,8 @@ pub(crate) struct SubmissionExtension {
     is_refusal: bool,
     /// See [`IdempotencyKey::has_backslash`].
     pub has_backslash: bool,
+    /// See [`Submission::with_deadline`].
+    pub deadline_ms: Option<u64>,
 }
 
 /// Who submitted a call. It is stored with a pending call, and not sent to the ledger.
@@ -105,6 +107,9 @@ pub enum Resolution {
     Saved(Arc<CallRecord>),
     /// No request of this submitter executes it. Submitting it again is safe.
     Expired,
+    /// The ledger's time has passed the call's deadline, and its key is unused. No writer's attempt with that
+    /// deadline executes.
+    DeadlinePassed,
     /// The ledger has the key with other contents.
     Conflict(Arc<CallRecord>),
     /// The key was used and its result is no longer kept, or an earlier use would be in history that is
@@ -188,6 +193,14 @@ impl Submission {
         self
     }
 
+    /// No batch whose timestamp is after the Unix time `deadline_ms` executes the call. The ledger does not
+    /// record the deadline, so every attempt of a key should have the same one.
+    #[must_use]
+    pub fn with_deadline(mut self, deadline_ms: Option<u64>) -> Self {
+        self.extension.deadline_ms = deadline_ms;
+        self
+    }
+
     /// For a call that its caller accepted when the cache was at `height`, and submits later or again.
     #[must_use]
     pub fn with_accepted_height(mut self, height: Height) -> Self {
@@ -198,7 +211,7 @@ impl Submission {
     /// It keeps the call, which decides what an earlier use of the key means.
     pub(crate) fn into_refusal(mut self) -> Self {
         (self.limit, self.extension.guard) = (None, CallGuard::default());
-        self.extension.is_refusal = true;
+        (self.extension.is_refusal, self.extension.deadline_ms) = (true, None);
         self
     }
 
@@ -252,6 +265,13 @@ impl Submission {
 pub fn sum_amounts<'a>(operations: impl IntoIterator<Item = &'a Operation>) -> Amount {
     let transfers = operations.into_iter().filter_map(|operation| operation.get_debit());
     Amount(transfers.fold(0, |sum: u64, transfer| sum.saturating_add(transfer.amount.0)))
+}
+
+impl Resolution {
+    /// Whether the attempt has ended with its key unused, because its time ran out.
+    pub fn is_expired(&self) -> bool {
+        matches!(self, Self::Expired | Self::DeadlinePassed)
+    }
 }
 
 impl Owner {

@@ -58,7 +58,9 @@ pub(crate) async fn send_calls(state: Arc<State>, mut calls: Queue) -> Result<()
     while let Some(call) = calls.recv().await {
         // The lane resolves a refusal, later than a receipt does a payment, so they share no request.
         let budget = get_budget(&call);
-        let queue = queues.entry((budget, call.submission().is_refusal())).or_insert_with(|| {
+        let is_urgent = budget.is_none() && call.submission().is_urgent();
+        let class = (budget, call.submission().is_refusal(), is_urgent);
+        let queue = queues.entry(class).or_insert_with(|| {
             let (queue, receiver) = mpsc::unbounded_channel();
             match budget {
                 Some(_) => {
@@ -143,9 +145,15 @@ async fn send_request(
     let view = views.wait_for(|view| view.is_caught_up).await.map(|view| *view);
     let checked = view.expect("`state` holds the sender").cursor;
     // A call that is still unresolved after `checked` was read has an unused key at that height.
-    let calls = &select_calls(state, calls, checked, request_ids).await?;
+    let (unresolved, calls) = (calls, &select_calls(state, calls, checked, request_ids).await?);
     // This expiry may have passed. The request then makes an idle ledger certify a later time.
     let Some(expiry_ms) = calls.iter().map(|call| call.accepted().expiry_ms).min() else {
+        if unresolved
+            .iter()
+            .any(|it| !it.is_resolved() && state.needs_later_time(it.accepted(), checked))
+        {
+            state.advance_ledger_time(checked).await;
+        }
         return Ok(());
     };
     state.wait_for_recent_check().await;
@@ -241,6 +249,7 @@ async fn select_calls(
             // wrong clock. A validator may still hold its request, so the result is unknown.
             resolutions.push((call, None));
         } else if has_row_conflict.is_some()
+            && !state.needs_later_time(call.accepted(), checked)
             && submission.limit.is_none_or(|(_, limit)| total <= limit.0)
             && keys.len() + call_keys.clone().count() <= MAX_REQUEST_CALLS
             && call_keys.clone().all(|key| !keys.contains(&key))

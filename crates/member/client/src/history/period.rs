@@ -77,10 +77,17 @@ impl Zone {
     }
 }
 
+impl Rfc3339Time {
+    /// Rounded down. A time before 1970 gives 0.
+    pub fn to_unix_ms(self) -> u64 {
+        self.0.as_millisecond().max(0) as u64
+    }
+}
+
 impl LedgerPoint {
     /// `height` takes precedence over `time`.
     pub fn new(height: Option<Height>, time: Option<Timestamp>) -> Self {
-        let time = time.map(|time| Self::Time(time.as_millisecond().max(0) as u64));
+        let time = time.map(|time| Self::Time(Rfc3339Time(time).to_unix_ms()));
         height.map(Self::Height).or(time).unwrap_or(Self::Latest)
     }
 

@@ -18,6 +18,7 @@ async fn held_command_does_not_pay_a_key_that_a_gateway_has_paid_meanwhile() {
             is_repeat: false,
             earliest_payment_ms: 0,
             refuses_once: false,
+            deadline_ms: None,
         };
         let mut checker = CallChecker { ledger, index, call, options, turn: Turn::default() };
         let mut retry =

@@ -46,6 +46,7 @@ impl Host {
             allows_partial: command.contains("--allow-partial"),
             concurrency: command.contains("--concurrency").then_some(3),
             timeout: DAY,
+            deadline_ms: None,
         };
         let payment = pay_run(&self.ledger, &self.index, &file, &options, drop);
         let result = self.ledger.run_beside(payment).await.map_err(|error| error.to_string())?;
@@ -97,6 +98,7 @@ impl Host {
             is_repeat: flags.contains("--repeat"),
             earliest_payment_ms: get_earliest_payment_ms(flags),
             refuses_once: false,
+            deadline_ms: None,
         };
         let mut checker =
             CallChecker { ledger, index, call, options: &options, turn: Turn::default() };

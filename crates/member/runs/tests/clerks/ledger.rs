@@ -239,6 +239,10 @@ impl Ledger for MockLedger {
         self.state.borrow().get_time_ms() + lifetime.as_millis() as u64
     }
 
+    fn convert_unix_ms(&self, unix_ms: u64) -> u64 {
+        unix_ms
+    }
+
     fn get_epoch(&self) -> EpochId {
         let number = Epoch(self.state.borrow().restart_height.is_some().into());
         borsh::from_slice(&encode(&(number, [0u8; 32]))).unwrap()

@@ -7,7 +7,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::ensure;
-use silverbrook_client::{RequestSigner, get_unix_time_ms};
+use silverbrook_client::{RequestSigner, Rfc3339Time, get_unix_time_ms};
 use silverbrook_runs::{
     ConcurrentPayments, ControlTotals, Intent, PaymentFile, RowState, RunEnd, RunName, RunOptions,
     RunResult, finish_run, format_flags, pay_run,
@@ -54,7 +54,7 @@ pub struct Arguments {
     /// new payments. A paid id is still refused
     #[arg(long)]
     repeat: bool,
-    /// Leave out the rows that match a payment. One with its strict id, payee and amount counts as paid, and
+    /// Leave out the rows that match a payment. One with its strict id and all its fields counts as paid, and
     /// any other is held as `possible_duplicate`
     #[arg(long)]
     skip_paid: bool,
@@ -68,6 +68,9 @@ pub struct Arguments {
     /// With --cluster, the member that signs [default: the owner of the first row's `from`]
     #[arg(long, value_name = "INDEX")]
     member: Option<MemberIndex>,
+    /// No batch with a later timestamp executes a row. The rows that were saved by then stay paid
+    #[arg(long, value_name = "RFC3339")]
+    deadline: Option<Rfc3339Time>,
     /// Stop if one request has no final status after this long
     #[arg(long, value_name = "SECONDS", default_value = "120", value_parser = parse_seconds)]
     timeout: Duration,
@@ -152,6 +155,7 @@ impl Arguments {
             allows_partial: self.allow_partial,
             concurrency: self.concurrency.map(usize::from),
             timeout: self.timeout,
+            deadline_ms: self.deadline.map(Rfc3339Time::to_unix_ms),
         })
     }
 
@@ -195,6 +199,12 @@ impl Arguments {
                 return format!(
                     "{failure}. Correct them, and submit the file of --rejected, or the whole file \
                      with {flags}"
+                );
+            }
+            RunEnd::DeadlinePassed => {
+                return format!(
+                    "{failure}, and --deadline has passed. To pay the others late, repeat this \
+                     command with {flags} and a later --deadline"
                 );
             }
             RunEnd::Expired => {

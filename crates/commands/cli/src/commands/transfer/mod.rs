@@ -11,7 +11,7 @@ use anyhow::{anyhow, bail};
 use serde_json::{Value, json};
 use silverbrook_api::Cursor;
 use silverbrook_client::{
-    DEFAULT_EXPIRY, ProofFile, RequestSigner, VerifiedClaim, get_unix_time_ms,
+    DEFAULT_EXPIRY, ProofFile, RequestSigner, Rfc3339Time, VerifiedClaim, get_unix_time_ms,
 };
 use silverbrook_runs::{
     CallChecker, CallEnd, CallOptions, ClientLedger, ConcurrentPayments, Doubt, Ledger, RunError,
@@ -78,6 +78,9 @@ pub struct SubmissionArguments {
     /// Save the receipt, which `verify` checks offline
     #[arg(long, value_name = "FILE")]
     receipt: Option<PathBuf>,
+    /// No batch with a later timestamp executes the request, such as 2027-01-31T11:59:59.999+01:00
+    #[arg(long, value_name = "RFC3339")]
+    deadline: Option<Rfc3339Time>,
     /// Report `unknown` after this long. The request expires after three quarters of it, or 60 s
     #[arg(long, value_name = "SECONDS", default_value = "60", value_parser = parse_seconds)]
     pub timeout: Duration,
@@ -158,6 +161,10 @@ impl SubmissionArguments {
                 let advice = advise_on_expiry(ledger.client()).await;
                 Some(format!("the request expired and never executes; {advice}"))
             }
+            CallEnd::DeadlinePassed => {
+                result["status"] = "deadline_passed".into();
+                Some("--deadline has passed, so the request never executes".to_owned())
+            }
             CallEnd::Saved(saved) => describe_result(saved, false, &call, &mut result),
             CallEnd::SavedEarlier(saved) => describe_result(saved, true, &call, &mut result),
         };
@@ -207,7 +214,8 @@ impl SubmissionArguments {
                     return self.find_keyed_call(submitter, key, call, error, result).await;
                 }
             };
-            let submission = Submission::new(key, call.clone()).with_guard(guard.clone());
+            let submission = (Submission::new(key, call.clone()).with_guard(guard.clone()))
+                .with_deadline(checker.options.deadline_ms);
             let end = self.send_submission(submitter, key, submission, result).await?;
             if !matches!(end, CallEnd::Expired)
                 || Instant::now() >= deadline
@@ -260,6 +268,7 @@ impl SubmissionArguments {
             }
             Some(Resolution::Saved(record)) => CallEnd::SavedEarlier(SavedCall::from(&*record)),
             Some(Resolution::Expired | Resolution::Refused) => CallEnd::Expired,
+            Some(Resolution::DeadlinePassed) => CallEnd::DeadlinePassed,
             Some(Resolution::Unsent(reason)) => bail!(InputError(reason.to_string())),
             Some(Resolution::Conflict(_)) => {
                 bail!(InputError(
@@ -320,6 +329,7 @@ impl SubmissionArguments {
             key: self.key.clone().unwrap_or_else(generate_key),
             is_repeat: self.repeat,
             refuses_once: self.refuses_once,
+            deadline_ms: self.deadline.map(Rfc3339Time::to_unix_ms),
             earliest_payment_ms: if self.retention.ignore_pruned_keys {
                 u64::MAX
             } else {

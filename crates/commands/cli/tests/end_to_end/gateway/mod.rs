@@ -2,6 +2,7 @@
 
 mod access;
 mod bodies;
+mod deadlines;
 mod exactly_once;
 mod heights;
 pub mod held_request;

@@ -1,4 +1,4 @@
-//! References of over 35 characters, before and after the seal of rules version 2.
+//! References that are long, numeric or missing.
 
 use serde_json::json;
 
@@ -53,5 +53,24 @@ fn long_reference_is_refused_before_the_seal_and_kept_exactly_after_it() {
         assert_eq!(statement["entries"][index + 1]["reference"], *reference);
         let search = format!("feed --cluster net --member 1 --reference {reference}");
         assert_eq!(workspace.run_command(&search).stdout.matches(reference.as_str()).count(), 1);
+    }
+}
+
+#[test]
+fn row_matches_a_keyed_call_by_its_amount_without_a_text_reference() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let _devnet = workspace.start_devnet("--accounts 8");
+    let (_process, caller) = start_gateway(&workspace, CREATE);
+    for (amount, reference) in [(5, ""), (6, "4711")] {
+        let transfer =
+            json!({ "from": 0, "to": 1, "amount": amount.to_string(), "reference": reference });
+        caller.post_transfers(&format!("key-{amount}"), json!({ "transfers": [transfer] }));
+        workspace
+            .write_file("rows.csv", format!("from,to,amount,reference\n0,1,{amount},INV-4711\n"));
+        workspace.expect_error(
+            2,
+            "submit --cluster net --transfers rows.csv",
+            "payee and amount of",
+        );
     }
 }
