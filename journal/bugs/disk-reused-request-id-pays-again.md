@@ -26,3 +26,5 @@ that each of them is sure to have. A leader that refused all requests during a g
 **Test.** `reused_id_does_not_execute_through_a_validator_that_missed_its_first_use`, `reused_id_does_not_execute_after_a_restart_of_the_leader`,
 `reused_id_does_not_execute_under_a_leader_whose_copy_of_its_first_use_is_damaged`, `skipped_heights_need_no_look_up_once_they_are_inserted`,
 and the known failure `reused_id_does_not_execute_under_a_leader_that_lost_its_first_use`.
+
+[Rules version 2](../request-ids.md) closed the remaining cases, and that test now passes.

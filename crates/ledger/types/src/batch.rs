@@ -222,7 +222,7 @@ impl Batch {
         let mut keys = HashSet::with_capacity(self.requests.len());
         for SignedRequest { request, .. } in &self.requests {
             request.check_expiry(timestamp_ms)?;
-            request.check_timeline(members)?;
+            request.check_bindings(members)?;
             if !keys.insert(request.key) {
                 return Err(BatchError::Duplicate(request.key));
             }

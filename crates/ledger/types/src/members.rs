@@ -6,7 +6,7 @@ use crate::keys::EpochKeys;
 use crate::limits::{MIN_EPOCH_MS, RULES_VERSION};
 use crate::{
     ApprovedChange, ChangeError, Epoch, EpochDescriptor, FinalityHeader, GenesisDescriptor,
-    GenesisRoot, LedgerId, MemberIndex, RequestScheme, Rules, RulesError, Seal, SealError,
+    GenesisRoot, LedgerId, MemberIndex, Request, RequestScheme, Rules, RulesError, Seal, SealError,
     TimelineId, ValidatorIndex,
 };
 
@@ -17,6 +17,8 @@ pub struct MemberRegistry {
     epoch: Epoch,
     /// The timestamp of the previous epoch's last height.
     start_ms: u64,
+    /// Above every timestamp of the earlier epochs that accepted any request id.
+    unbound_ids_end_ms: u64,
     member_count: usize,
     pub(crate) rules_version: u16,
     pub(crate) timeline_id: Option<TimelineId>,
@@ -28,8 +30,8 @@ impl MemberRegistry {
     pub fn new(genesis: &GenesisDescriptor) -> Self {
         let (ledger, descriptor) = (LedgerId::new(genesis), EpochDescriptor::from_genesis(genesis));
         let keys = EpochKeys::new(ledger.genesis_root, Arc::new(descriptor), None);
-        let members = Self::with_scheme(ledger, genesis.members.len(), Arc::new(keys));
-        Self { rules_version: genesis.rules_version, ..members }
+        Self::with_scheme(ledger, genesis.members.len(), Arc::new(keys))
+            .with_rules_version(genesis.rules_version)
     }
 
     /// The members of epoch 0 under the latest rules.
@@ -42,11 +44,17 @@ impl MemberRegistry {
             ledger,
             epoch: Epoch(0),
             start_ms: 0,
+            unbound_ids_end_ms: 0,
             member_count,
             rules_version: RULES_VERSION,
             timeline_id: None,
             scheme,
         }
+    }
+
+    #[must_use]
+    pub fn with_rules_version(self, rules_version: u16) -> Self {
+        Self { rules_version, ..self }
     }
 
     /// The members of the next epoch, which follows `last_header`.
@@ -57,7 +65,12 @@ impl MemberRegistry {
         scheme: Arc<dyn RequestScheme>,
     ) -> Self {
         let (epoch, start_ms) = (self.epoch.next(), last_header.timestamp_ms);
-        Self { epoch, start_ms, member_count, scheme, ..*self }
+        let unbound_ids_end_ms = if self.binds_ids_since(u64::MAX) {
+            self.unbound_ids_end_ms
+        } else {
+            start_ms.saturating_add(1)
+        };
+        Self { epoch, start_ms, unbound_ids_end_ms, member_count, scheme, ..*self }
     }
 
     pub fn genesis_root(&self) -> GenesisRoot {
@@ -86,9 +99,17 @@ impl MemberRegistry {
         self.timeline_id
     }
 
-    /// Whether each request of `member` that verifies in the earlier epoch `other` also verifies here.
-    pub fn accepts_requests_of(&self, other: &Self, member: MemberIndex) -> bool {
-        self.timeline_id == other.timeline_id && self.has_same_key(other, member)
+    /// Whether `request`, if it verifies in the earlier epoch `other`, also verifies here.
+    pub fn accepts_request_of(&self, other: &Self, request: &Request) -> bool {
+        self.timeline_id == other.timeline_id
+            && self.has_same_key(other, request.key.member)
+            && request.check_bindings(self).is_ok()
+    }
+
+    /// Whether the id of every request that was ordered at `timestamp_ms` or later names its expiry.
+    pub fn binds_ids_since(&self, timestamp_ms: u64) -> bool {
+        self.get_rules().is_ok_and(|rules| rules.binds_request_id)
+            && self.unbound_ids_end_ms <= timestamp_ms
     }
 
     /// Whether `member` is frozen, or its transfer key revoked.

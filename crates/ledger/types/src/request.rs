@@ -20,17 +20,38 @@ pub const EXTENSION_MARKER: u16 = 1 << 15;
 pub const FIELDS_MARKER: u16 = 1 << 14;
 
 const SIGNING_NAMESPACE: &str = "request";
+/// The year 2527. One random id in a million starts with a lower number.
+const MAX_PLAUSIBLE_EXPIRY_MS: u64 = 1 << 44;
 
 define_bytes!(
-    /// Chosen by the member. A ledger executes at most one unexpired request per [`RequestKey`].
+    /// The request's expiry and a nonce. A ledger executes at most one unexpired request per
+    /// [`RequestKey`], so such an id executes once. Rules version 1 also accepts any other 16 bytes.
     RequestId[16]
 );
 
 impl RequestId {
+    /// The id of a request that expires at `expiry_ms`.
+    pub fn new(expiry_ms: u64, nonce: u64) -> Self {
+        Self((u128::from(nonce) << 64 | u128::from(expiry_ms)).to_le_bytes())
+    }
+
+    pub fn get_expiry_ms(self) -> u64 {
+        u128::from_le_bytes(self.0) as u64
+    }
+
+    pub fn get_nonce(self) -> u64 {
+        (u128::from_le_bytes(self.0) >> 64) as u64
+    }
+
     /// The id under which a writer signs this request's calls again, so that a look-up can follow them.
     #[must_use]
     pub fn compute_successor(self) -> Self {
-        Self(Digest::compute("next request id", &self).truncate())
+        let hashed = Self(Digest::compute("next request id", &self).truncate());
+        match self.get_expiry_ms() {
+            expiry_ms @ ..MAX_PLAUSIBLE_EXPIRY_MS => Self::new(expiry_ms, hashed.get_nonce()),
+            // A random id of an earlier release.
+            _ => hashed,
+        }
     }
 }
 
@@ -119,6 +140,11 @@ pub enum RequestError {
          epoch chain, check the request's keys again, and sign a new request"
     )]
     WrongTimeline,
+    #[error(
+        "the request expires at {expiry_ms}, but its id names the expiry {id_expiry_ms}; an id starts \
+         with the 8 bytes of its request's expiry, so it cannot be reused with another"
+    )]
+    IdExpiry { expiry_ms: u64, id_expiry_ms: u64 },
     #[error(transparent)]
     Rules(#[from] RulesError),
 }
@@ -215,8 +241,18 @@ impl Request {
         self.extension.iter().try_for_each(|extension| extension.check_form(&self.operations))
     }
 
+    /// The checks that a seal can make a waiting request fail. Unlike one of invalid form, such a
+    /// request still gets its receipt or a statement of absence.
+    pub fn check_bindings(&self, members: &MemberRegistry) -> Result<(), RequestError> {
+        let (expiry_ms, id_expiry_ms) = (self.expiry_ms, self.key.id.get_expiry_ms());
+        if id_expiry_ms != expiry_ms && members.get_rules()?.binds_request_id {
+            return Err(RequestError::IdExpiry { expiry_ms, id_expiry_ms });
+        }
+        self.check_timeline(members)
+    }
+
     /// A restart reuses heights, so a `checked_height` of another timeline says nothing of the keys.
-    pub fn check_timeline(&self, members: &MemberRegistry) -> Result<(), RequestError> {
+    fn check_timeline(&self, members: &MemberRegistry) -> Result<(), RequestError> {
         let actual = self.get_timeline_id();
         let is_valid = actual == members.get_timeline_id()
             || actual.is_none() && self.get_key_lane().is_none();
@@ -235,7 +271,7 @@ impl Request {
 }
 
 impl SignedRequest {
-    /// Checks the form, the timeline and the signature.
+    /// Checks the form, the signature and the bindings.
     pub fn verify(self, members: &MemberRegistry) -> Result<Verified<Self>, RequestError> {
         Self::verify_all(std::slice::from_ref(&self), members)?;
         Ok(Verified(self))
@@ -244,8 +280,9 @@ impl SignedRequest {
     /// Checks that [`Self::verify`] accepts all of `requests`, at a fraction of its cost per signature.
     pub fn verify_all(requests: &[Self], members: &MemberRegistry) -> Result<(), RequestError> {
         requests.iter().try_for_each(|signed| signed.request.check_form(members))?;
-        requests.iter().try_for_each(|signed| signed.request.check_timeline(members))?;
-        verify_signatures(requests, members)
+        // First, because a validator searches its history for a request that fails only the next check.
+        verify_signatures(requests, members)?;
+        requests.iter().try_for_each(|signed| signed.request.check_bindings(members))
     }
 
     /// [`Self::verify`] for each of `requests`. It checks them separately only if one is invalid.

@@ -1,6 +1,7 @@
 //! What each rules version allows. The descriptor of an epoch selects the version.
 //!
-//! Each version accepts all that the previous one does, so a waiting request stays valid across a seal.
+//! Each version accepts every request that the client library signs under the previous one, so such
+//! a request stays valid across a seal.
 
 use crate::limits::{
     CIRCUIT_1_PARAMETERS, MAX_REQUEST_OPERATIONS, RULES_VERSION, TEST_RULES_REQUEST_OPERATIONS,
@@ -15,6 +16,8 @@ pub struct Rules {
     pub max_request_operations: usize,
     /// Whether a restart makes the requests with keys name the new timeline.
     pub binds_timeline: bool,
+    /// Whether a request's id must name its expiry.
+    pub binds_request_id: bool,
 }
 
 const RULES_1: Rules = Rules {
@@ -22,9 +25,15 @@ const RULES_1: Rules = Rules {
     allows_circuit_1: true,
     max_request_operations: MAX_REQUEST_OPERATIONS,
     binds_timeline: false,
+    binds_request_id: false,
 };
-const RULES_2: Rules =
-    Rules { version: 2, allows_circuit_1: false, binds_timeline: true, ..RULES_1 };
+const RULES_2: Rules = Rules {
+    version: 2,
+    allows_circuit_1: false,
+    binds_timeline: true,
+    binds_request_id: true,
+    ..RULES_1
+};
 const TEST_RULES: Rules = Rules {
     version: TEST_RULES_VERSION,
     max_request_operations: TEST_RULES_REQUEST_OPERATIONS,

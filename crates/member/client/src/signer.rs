@@ -73,7 +73,11 @@ impl RequestSigner {
         let signed = match &mut calls[..] {
             [call] if call.references.is_empty() => {
                 let operations = std::mem::take(&mut call.operations);
-                self.sign_checked(Request::new(self.create_request_key(), expiry_ms, operations))?
+                self.sign_checked(Request::new(
+                    self.create_request_key(expiry_ms),
+                    expiry_ms,
+                    operations,
+                ))?
             }
             _ => self.sign_calls(calls, Lane::Keys, Height(0), expiry_ms)?,
         };
@@ -92,7 +96,8 @@ impl RequestSigner {
         self.sign_successor(None, calls, lane, checked_height, expiry_ms)
     }
 
-    /// Like [`Self::sign_calls`]. The request's id is the successor of `previous_id`, if that is given.
+    /// Like [`Self::sign_calls`]. The request's id is the successor of `previous_id`, if that is given
+    /// and has the same expiry.
     pub fn sign_successor(
         &self,
         previous_id: Option<RequestId>,
@@ -101,13 +106,15 @@ impl RequestSigner {
         checked_height: Height,
         expiry_ms: u64,
     ) -> Result<SignedRequest, ClientError> {
-        let (mut key, salt) = (self.create_request_key(), Salt(rand::random()));
-        key.id = previous_id.map_or(key.id, RequestId::compute_successor);
+        let (mut key, salt) = (self.create_request_key(expiry_ms), Salt(rand::random()));
+        if let Some(previous_id) = previous_id {
+            key.id = RequestId::new(expiry_ms, previous_id.compute_successor().get_nonce());
+        }
         self.sign_checked(Request::from_calls(key, expiry_ms, lane, checked_height, salt, calls))
     }
 
-    fn create_request_key(&self) -> RequestKey {
-        RequestKey { member: self.member, id: RequestId(rand::random()) }
+    fn create_request_key(&self, expiry_ms: u64) -> RequestKey {
+        RequestKey { member: self.member, id: RequestId::new(expiry_ms, rand::random()) }
     }
 
     fn sign_checked(&self, request: Request) -> Result<SignedRequest, ClientError> {

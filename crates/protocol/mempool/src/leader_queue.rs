@@ -5,7 +5,8 @@ use std::collections::{HashMap, HashSet};
 use silverbrook_peers::TokenBucket;
 use silverbrook_types::limits::{MAX_BATCH_EXTENSION_BYTES, MAX_BATCH_OPERATIONS};
 use silverbrook_types::{
-    ChainEvent, Committee, MemberIndex, RequestKey, SignedRequest, Time, ValidatorIndex, Verified,
+    ChainEvent, Committee, MemberIndex, Request, RequestKey, SignedRequest, Time, ValidatorIndex,
+    Verified,
 };
 
 use crate::fair_queue::{FairQueue, Position};
@@ -102,19 +103,15 @@ impl LeaderQueue {
         }
     }
 
-    /// Takes the checked requests of the previous epoch whose member has the same key, so that the
+    /// Takes the checked requests of the previous epoch that are still valid, so that the
     /// first batch does not wait for them to be forwarded again.
-    pub fn continue_from(
-        &mut self,
-        previous: &mut Self,
-        has_same_key: impl Fn(MemberIndex) -> bool,
-    ) {
+    pub fn continue_from(&mut self, previous: &mut Self, is_valid: impl Fn(&Request) -> bool) {
         let mut positions: Vec<_> = previous.pending.iter().map(|(position, _)| position).collect();
         positions.sort_unstable_by_key(|position| position.sequence);
         for delivery in
             positions.into_iter().filter_map(|position| previous.pending.remove(position))
         {
-            if has_same_key(delivery.request.request.key.member) {
+            if is_valid(&delivery.request.request) {
                 if let Some(sender) = self.find_forwarder(&delivery) {
                     sender.queued_cost += delivery.cost;
                 }

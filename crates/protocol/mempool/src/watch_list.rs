@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use silverbrook_types::{
-    Committee, Complaint, MemberIndex, SignedRequest, Throttle, Time, ValidatorIndex,
+    Committee, Complaint, Request, SignedRequest, Throttle, Time, ValidatorIndex,
 };
 
 use crate::report::{MAX_WATCHES_PER_REPORTER, ReportRateLimiter};
@@ -107,18 +107,14 @@ impl WatchList {
         }
     }
 
-    /// Keeps the watches across a seal, but not for a request whose key it has retired. Complaints
+    /// Keeps the watches across a seal, but not for a request that it has made invalid. Complaints
     /// name their epoch, so they are repeated.
-    pub fn start_epoch(
-        &mut self,
-        committee: &Committee,
-        has_same_key: impl Fn(MemberIndex) -> bool,
-    ) {
+    pub fn start_epoch(&mut self, committee: &Committee, is_valid: impl Fn(&Request) -> bool) {
         self.watches.retain(|&reporter, _| committee.is_continuing(reporter));
         for Watch { requests, outstanding, complaint_slot, .. } in
             self.watches.values_mut().flatten()
         {
-            outstanding.retain(|&index| has_same_key(requests[index].request.key.member));
+            outstanding.retain(|&index| is_valid(&requests[index].request));
             *complaint_slot = None;
         }
     }

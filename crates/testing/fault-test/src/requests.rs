@@ -44,9 +44,10 @@ impl RequestGenerator {
     }
 
     /// The id is not seeded, so that a repeated run on one ledger does not reuse it.
-    pub fn create_request(&mut self, member: MemberIndex, expiry_ms: u64) -> SignedRequest {
-        let key = RequestKey { member, id: RequestId(rand::random()) };
-        self.create_request_with_key(key, get_unix_time_ms() + expiry_ms)
+    pub fn create_request(&mut self, member: MemberIndex, lifetime_ms: u64) -> SignedRequest {
+        let expiry_ms = get_unix_time_ms() + lifetime_ms;
+        let key = RequestKey { member, id: RequestId::new(expiry_ms, rand::random()) };
+        self.create_request_with_key(key, expiry_ms)
     }
 
     pub fn create_request_with_key(&mut self, key: RequestKey, expiry_ms: u64) -> SignedRequest {

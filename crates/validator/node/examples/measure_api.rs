@@ -44,7 +44,8 @@ async fn main() -> Result<()> {
     let expiry_ms = (SystemTime::UNIX_EPOCH.elapsed()? + EXPIRY).as_millis() as u64;
     let sign_request = |_| {
         let transfer = Transfer { to: AccountId(1), amount: Amount(1), ..Default::default() };
-        let request_key = RequestKey { member: MemberIndex(0), id: RequestId(rand::random()) };
+        let request_key =
+            RequestKey { member: MemberIndex(0), id: RequestId::new(expiry_ms, rand::random()) };
         let operations = vec![Operation::Transfer(transfer)];
         encode(&Request::new(request_key, expiry_ms, operations).sign(genesis_root, &key))
     };

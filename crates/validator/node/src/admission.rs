@@ -15,6 +15,7 @@ use silverbrook_types::{AbsenceStatement, Height, Request, RequestError, SignedR
 use tokio::sync::watch;
 
 pub(crate) use self::saved_ids::{StoredRequestIds, refill_request_filter};
+use self::saved_ids::{are_ids_bound, compute_search_start_ms};
 use crate::clock::get_timestamp_ms;
 use crate::driver_handle::{DriverHandle, Input};
 use crate::finalized::FinalizedHead;
@@ -27,8 +28,8 @@ use crate::supervisor::Supervisor;
 /// A pause after each group, so that under load signatures are checked together at half the cost.
 const GROUP_INTERVAL: Duration = Duration::from_millis(2);
 const MAX_GROUP_REQUESTS: usize = 256;
-/// A reused id is refused for this long. The bound keeps each new request's look-up within the
-/// index files that are in the page cache. The ledger itself deduplicates only until the expiry.
+/// A reused id gets a conflict for this long. Under rules version 1 that takes a search, which the
+/// bound keeps within the index files that are in the page cache.
 pub(crate) const CONFLICT_WINDOW_MS: u64 = 600_000;
 
 impl RequestSummary {
@@ -76,7 +77,11 @@ pub(crate) fn run_admission(handles: &Handles, queue: &Receiver<(SignedRequest, 
                     let admission = look_up_retired_request(handles, reply.summary, error);
                     reply.send(admission);
                 }
-                Err(error @ (RequestError::WrongTimeline | RequestError::Rules(_))) => {
+                Err(
+                    error @ (RequestError::WrongTimeline
+                    | RequestError::IdExpiry { .. }
+                    | RequestError::Rules(_)),
+                ) => {
                     let admission = look_up_retired_request(handles, reply.summary, error);
                     reply.send(admission);
                 }
@@ -112,7 +117,7 @@ pub(crate) fn look_up_request(handles: &Handles, summary: RequestSummary) -> Adm
     }
 }
 
-/// A request of a retired key or another timeline is refused with `error`, but it may have been
+/// A request that only an earlier epoch accepted is refused with `error`, but it may have been
 /// saved before, and must not stay unknown for ever.
 pub(crate) fn look_up_retired_request(
     handles: &Handles,
@@ -137,7 +142,7 @@ pub(crate) fn look_up_new_request(handles: &Handles, summary: RequestSummary) ->
     if summary.expiry_ms < now_ms {
         return look_up_request(handles, summary);
     }
-    let since_ms = now_ms.saturating_sub(CONFLICT_WINDOW_MS);
+    let since_ms = compute_search_start_ms(&handles.identity.epochs, now_ms);
     // The caller has registered a waiter, which hears of every batch that the filter has yet to get.
     if handles.request_filter.read().is_absent(summary.key, since_ms) {
         return Admission::Undecided;
@@ -153,6 +158,9 @@ pub(crate) fn look_up_new_request(handles: &Handles, summary: RequestSummary) ->
             Admission::Undecided | Admission::Unsearched => Admission::Conflict,
             decided => decided,
         },
+        Err(_) if are_ids_bound(&handles.identity.epochs, now_ms) => {
+            look_up_request(handles, summary)
+        }
         Err(error) => {
             // A gap may be on every validator, so it stops only a request that is probably in it.
             // The leader checks the others.

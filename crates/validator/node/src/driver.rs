@@ -248,11 +248,7 @@ impl<'a> Driver<'a> {
             Input::Requests(members, submissions) => {
                 for submission in submissions {
                     submission.submit(|request| {
-                        match self
-                            .context
-                            .members
-                            .accepts_requests_of(&members, request.request.key.member)
-                        {
+                        match self.context.members.accepts_request_of(&members, &request.request) {
                             true => self.replica.handle_request(now, request),
                             false => Err(SubmitError::NotReady),
                         }

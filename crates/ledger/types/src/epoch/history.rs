@@ -123,10 +123,10 @@ impl EpochHistory {
         &self,
         signed: SignedRequest,
     ) -> Result<SignedRequest, RequestError> {
-        let (member, mut epochs) = (signed.request.key.member, self.0.epochs.read().clone());
+        let mut epochs = self.0.epochs.read().clone();
         epochs.dedup_by(|later, earlier| {
             later.descriptor.rules_version == earlier.descriptor.rules_version
-                && later.members.accepts_requests_of(&earlier.members, member)
+                && later.members.accepts_request_of(&earlier.members, &signed.request)
         });
         let results = epochs.iter().map(|state| signed.clone().verify(&state.members));
         results.reduce(Result::or).expect("epoch 0 always exists").map(Verified::into_inner)

@@ -74,7 +74,8 @@ impl Fixture {
     }
 
     fn sign_request(&self, member: u16, id: u8, operations: Vec<Operation>) -> SignedRequest {
-        let key = RequestKey { member: MemberIndex(member), id: RequestId([id; 16]) };
+        let key =
+            RequestKey { member: MemberIndex(member), id: RequestId::new(200_000, id.into()) };
         Request::new(key, 200_000, operations)
             .sign(self.committee.genesis_root(), &self.transfer_keys[usize::from(member)])
     }

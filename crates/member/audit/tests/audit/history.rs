@@ -5,13 +5,13 @@ use std::sync::Arc;
 use silverbrook_audit::{HistoryError, HistoryVerifier, RuleViolation};
 use silverbrook_executor::compute_outcomes;
 use silverbrook_state::State;
-use silverbrook_types::limits::{KEY_WINDOW_MS, MAX_EXPIRY_MS};
+use silverbrook_types::limits::{KEY_WINDOW_MS, MAX_EXPIRY_MS, RULES_VERSION};
 use silverbrook_types::{
     Account, AccountId, AccountOwners, Amount, Batch, BatchError, Call, CallHeader, Committee,
-    Digest, EpochHistory, FinalityCertificate, FinalizedBatch, HeaderVersion, Height, KeyDigest,
-    Lane, LaneError, LaneState, LaneTable, Member, MemberIndex, Operation, ProvedBatch, Request,
-    RequestError, RequestExtension, RequestId, RequestKey, RowOutcome, Salt, SignedRequest,
-    StateRoot, Transfer, TransferKey, ValidatorKeys,
+    Digest, EpochHistory, FinalityCertificate, FinalizedBatch, GenesisDescriptor, HeaderVersion,
+    Height, KeyDigest, Lane, LaneError, LaneState, LaneTable, Member, MemberIndex, Operation,
+    ProvedBatch, Request, RequestError, RequestExtension, RequestId, RequestKey, RowOutcome, Salt,
+    SignedRequest, StateRoot, Transfer, TransferKey, ValidatorKeys,
 };
 
 const EXPIRY_MS: u64 = 5_000;
@@ -38,11 +38,16 @@ fn create_key(member: u8) -> TransferKey {
 
 impl History {
     fn new() -> Self {
+        Self::with_rules(RULES_VERSION)
+    }
+
+    fn with_rules(rules_version: u16) -> Self {
         let create_member = |index| {
             Member::new("member", 1, &ValidatorKeys::from_seed(&[index; 32]), &create_key(index))
         };
         let state = create_state([100, 100]);
         let genesis = state.describe_genesis([0, 1].map(create_member).into(), Digest::default());
+        let genesis = GenesisDescriptor { rules_version, ..genesis };
         let committee = Committee::new(&genesis).unwrap();
         let header = FinalityCertificate::genesis(&committee).statement;
         let lanes = Arc::new(LaneState { header, table: LaneTable::default() });
@@ -55,10 +60,11 @@ impl History {
         }
     }
 
-    /// Returns member 0's request `id`, which pays `amount` to account 1.
-    fn sign_transfer(&self, id: u8, amount: u64, expiry_ms: u64) -> SignedRequest {
+    /// Returns member 0's request with `nonce`, which pays `amount` to account 1.
+    fn sign_transfer(&self, nonce: u8, amount: u64, expiry_ms: u64) -> SignedRequest {
         let transfer = Transfer { to: AccountId(1), amount: Amount(amount), ..Default::default() };
-        let key = RequestKey { member: MemberIndex(0), id: RequestId([id; 16]) };
+        let key =
+            RequestKey { member: MemberIndex(0), id: RequestId::new(expiry_ms, nonce.into()) };
         Request::new(key, expiry_ms, vec![Operation::Transfer(transfer)])
             .sign(self.committee.genesis_root(), &create_key(0))
     }
@@ -123,13 +129,27 @@ impl History {
     }
 }
 
-#[test]
-fn honest_history_with_a_rejection_and_a_reused_expired_id_replays_to_its_root() {
-    let mut history = History::new();
+fn create_history_with_reused_id(rules_version: u16) -> History {
+    let mut history = History::with_rules(rules_version);
     let requests = [30, 71].map(|amount| history.sign_transfer(amount, amount.into(), EXPIRY_MS));
     history.append_batch(100, requests.into());
     history.append_batch(200, Vec::new());
-    history.append_batch(EXPIRY_MS + 1, vec![history.sign_transfer(30, 5, EXPIRY_MS + 1)]);
+    let reused =
+        Request { expiry_ms: EXPIRY_MS + 1, ..history.sign_transfer(30, 5, EXPIRY_MS).request };
+    let reused = reused.sign(history.committee.genesis_root(), &create_key(0));
+    history.append_batch(EXPIRY_MS + 1, vec![reused]);
+    history
+}
+
+#[test]
+fn reused_expired_id_is_detected_under_rules_2() {
+    let error = RequestError::IdExpiry { expiry_ms: EXPIRY_MS + 1, id_expiry_ms: EXPIRY_MS };
+    create_history_with_reused_id(2).expect_violation(3, BatchError::from(error));
+}
+
+#[test]
+fn honest_history_with_a_rejection_and_a_reused_expired_id_replays_to_its_root() {
+    let history = create_history_with_reused_id(1);
     assert_eq!(history.batches[0].outcomes, [RowOutcome::Applied, RowOutcome::InsufficientFunds]);
     assert_eq!(history.verify_batches(), Ok(Some(create_state([65, 135]).root())));
 }

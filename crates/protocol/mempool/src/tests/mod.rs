@@ -44,8 +44,10 @@ fn create_request(member: u16, id: u128, cost: usize) -> SignedRequest {
     mocks::sign_request(request, create_committee(4).genesis_root())
 }
 
+/// Under rules version 1, which also lets two requests with one id differ in their expiry.
 fn verify_request(signed: SignedRequest) -> Verified<SignedRequest> {
-    signed.verify(&mocks::create_members(&create_committee(4), Arc::default())).unwrap()
+    let members = mocks::create_members(&create_committee(4), Arc::default());
+    signed.verify(&members.with_rules_version(1)).unwrap()
 }
 
 fn list_ids<'a>(requests: impl IntoIterator<Item = &'a SignedRequest>) -> Vec<u128> {

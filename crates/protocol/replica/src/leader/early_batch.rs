@@ -51,14 +51,14 @@ impl EarlyBatch {
     /// Whether the new epoch, which `view` shows, can continue with it. Its selection saw no
     /// earlier early batch, so it may conflict with one.
     pub fn is_usable(&self, view: &View, previous_members: &MemberRegistry) -> bool {
-        let mut signers = self.batch.batch.requests.iter().map(|signed| signed.request.key.member);
+        let mut requests = self.batch.batch.requests.iter().map(|signed| &signed.request);
         view.consensus.is_established_leader()
             && self.batch.parent == view.batches.get_tip().id
             && view.now.unix_ms < self.batch.timestamp_ms + view.settings.leader_timeout_ms
             && !view.history.has_duplicate(&self.batch)
             && view.grants.has_valid_decisions(&view.context.members, &self.batch)
-            && signers
-                .all(|member| view.context.members.accepts_requests_of(previous_members, member))
+            && requests
+                .all(|request| view.context.members.accepts_request_of(previous_members, request))
     }
 
     pub fn get_work(&self) -> (BatchRef, u64) {

@@ -145,18 +145,18 @@ impl Replica {
         Ok(next)
     }
 
-    /// Takes over all requests but those whose key the seal has retired.
+    /// Takes over all requests but those that the seal has made invalid.
     fn continue_requests(&mut self, previous: &mut Self) {
         let Context { committee, members, .. } = &self.shared.context;
-        let has_same_key =
-            |member| members.accepts_requests_of(&previous.shared.context.members, member);
+        let is_valid =
+            |request: &_| members.accepts_request_of(&previous.shared.context.members, request);
         swap(&mut self.shared.history, &mut previous.shared.history);
         swap(&mut self.forwarder, &mut previous.forwarder);
         swap(&mut self.reporter, &mut previous.reporter);
         swap(&mut self.watches, &mut previous.watches);
-        self.forwarder.start_epoch(committee.size(), has_same_key);
-        self.watches.start_epoch(committee, has_same_key);
-        self.queue.continue_from(&mut previous.queue, has_same_key);
+        self.forwarder.start_epoch(committee.size(), is_valid);
+        self.watches.start_epoch(committee, is_valid);
+        self.queue.continue_from(&mut previous.queue, is_valid);
     }
 
     /// A leader that stays keeps its measurements, and its followers their clocks. So a seal neither

@@ -64,7 +64,8 @@ impl Ledger {
     }
 
     fn add_request(&mut self, member: u16, id: u8, operation: Operation) {
-        let key = RequestKey { member: MemberIndex(member), id: RequestId([id; 16]) };
+        let key =
+            RequestKey { member: MemberIndex(member), id: RequestId::new(EXPIRY_MS, id.into()) };
         let request = Request::new(key, EXPIRY_MS, vec![operation]);
         let signed = request.sign(self.committee.genesis_root(), &derive_keys(member).1);
         self.record.requests.push(SentRequest { signed, is_forged: false, created_ms: 100 });

@@ -41,7 +41,8 @@ fn create_request(expiry_ms: u64) -> SignedRequest {
 }
 
 fn create_sized_request(id: u8, expiry_ms: u64, operation_count: usize) -> SignedRequest {
-    let key = RequestKey { member: MemberIndex(0), id: RequestId([id; 16]) };
+    let id = RequestId::new(START_UNIX_MS + expiry_ms, u64::from_le_bytes([id; 8]));
+    let key = RequestKey { member: MemberIndex(0), id };
     let request = Request {
         key,
         expiry_ms: START_UNIX_MS + expiry_ms,

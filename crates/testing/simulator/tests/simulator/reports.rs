@@ -36,7 +36,7 @@ fn get_committee(scenario: &Scenario) -> Committee {
 /// A report with one request for each of `expiries_ms`.
 fn create_report(scenario: &Scenario, expiries_ms: &[u64]) -> Message {
     let create_request = |&expiry_ms: &u64| {
-        let id = RequestId((u128::MAX - u128::from(expiry_ms)).to_le_bytes());
+        let id = RequestId::new(START_UNIX_MS + expiry_ms, u64::MAX);
         let key = RequestKey { member: MemberIndex(scenario.adversaries[0].machine as u16), id };
         let request = Request::new(key, START_UNIX_MS + expiry_ms, vec![Operation::OpenAccount]);
         sign_request(request, get_committee(scenario).genesis_root())

@@ -75,11 +75,11 @@ fn create_keyed_request(
     sequence: u64,
     checked_height: Height,
 ) -> SignedRequest {
-    let id = RequestId((u128::MAX - u128::from(sequence)).to_le_bytes());
+    let (expiry_ms, salt) = (START_UNIX_MS + 100_000, Salt::default());
+    let id = RequestId::new(expiry_ms, u64::MAX - sequence);
     let key = RequestKey { member: MemberIndex(member as u16), id };
     let operations = vec![Operation::OpenAccount];
     let call = Call { key: Some(KeyDigest([7; 16])), operations, ..Call::default() };
-    let (expiry_ms, salt) = (START_UNIX_MS + 100_000, Salt::default());
     let request = Request::from_calls(key, expiry_ms, Lane::Keys, checked_height, salt, [call]);
     sign_request(request, committee.genesis_root())
 }

@@ -12,6 +12,7 @@ use silverbrook_api::{
 };
 use silverbrook_replica::{KeyError, SubmitError};
 use silverbrook_storage::RequestLookup;
+use silverbrook_types::limits::MAX_EXPIRY_MS;
 use silverbrook_types::{
     FinalizedBatch, MemberIndex, MemberRegistry, Receipt, RequestError, RequestId, RequestKey,
     RulesError, Signed, SignedRequest,
@@ -22,7 +23,9 @@ use tokio::time::{sleep, sleep_until, timeout, timeout_at};
 use super::limits::compute_deadline;
 use super::response::{ApiError, Binary, Borsh, decode_body};
 use super::{Api, ApiState};
-use crate::admission::{look_up_new_request, look_up_request, look_up_retired_request};
+use crate::admission::{
+    CONFLICT_WINDOW_MS, look_up_new_request, look_up_request, look_up_retired_request,
+};
 use crate::clock::get_unix_ms;
 use crate::submission::{Admission, Reply, RequestSummary};
 
@@ -254,6 +257,12 @@ impl From<RequestError> for ApiError {
         let code = match error {
             RequestError::Signature(_) => ErrorCode::InvalidSignature,
             RequestError::ExpiryTooLate { .. } => ErrorCode::ExpiryTooLate,
+            // The id's first request may have been saved within the conflict window.
+            RequestError::IdExpiry { expiry_ms, id_expiry_ms }
+                if expiry_ms.abs_diff(id_expiry_ms) <= CONFLICT_WINDOW_MS + 2 * MAX_EXPIRY_MS =>
+            {
+                ErrorCode::RequestConflict
+            }
             RequestError::WrongTimeline => ErrorCode::WrongTimeline,
             RequestError::Rules(RulesError::NotActive { .. }) => ErrorCode::RulesNotActive,
             _ => ErrorCode::InvalidRequest,

@@ -141,20 +141,33 @@ impl Cluster {
         value.verify(header.state_root, AccountId(account)).unwrap().map(|found| found.balance.0)
     }
 
-    pub fn sign_request(&self, member: u8, id: u8, operations: Vec<Operation>) -> SignedRequest {
-        self.sign_with_expiry(member, id, operations, get_unix_ms() + 110_000)
+    pub fn sign_request(&self, member: u8, nonce: u8, operations: Vec<Operation>) -> SignedRequest {
+        self.sign_with_expiry(member, nonce, operations, get_unix_ms() + 110_000)
     }
 
     pub fn sign_with_expiry(
         &self,
         member: u8,
-        id: u8,
+        nonce: u8,
         operations: Vec<Operation>,
         expiry_ms: u64,
     ) -> SignedRequest {
-        let key = RequestKey { member: MemberIndex(member.into()), id: RequestId([id; 16]) };
+        let id = RequestId::new(expiry_ms, nonce.into());
+        self.sign_with_key(
+            RequestKey { member: MemberIndex(member.into()), id },
+            operations,
+            expiry_ms,
+        )
+    }
+
+    pub fn sign_with_key(
+        &self,
+        key: RequestKey,
+        operations: Vec<Operation>,
+        expiry_ms: u64,
+    ) -> SignedRequest {
         let request = Request::new(key, expiry_ms, operations);
-        request.sign(self.committee.genesis_root(), &create_transfer_key(member))
+        request.sign(self.committee.genesis_root(), &create_transfer_key(key.member.0 as u8))
     }
 
     pub fn prepare_post(&self, index: usize, body: Vec<u8>, wait_ms: u64) -> RequestBuilder {

@@ -11,8 +11,8 @@ fn statement_pages_stay_at_one_height_while_transfers_continue() {
     let cluster = Cluster::start(1);
     let first = vec![create_transfer(0, 1, 1), create_transfer(0, 0, 9), create_transfer(2, 0, 20)];
     cluster.save(0, &cluster.sign_request(0, 1, first));
-    let height =
-        cluster.save(0, &cluster.sign_request(0, 2, vec![create_transfer(0, 3, 4)])).height;
+    let second = cluster.sign_request(0, 2, vec![create_transfer(0, 3, 4)]);
+    let height = cluster.save(0, &second).height;
     let path = format!("{}?to_height={height}", paths::format_statement(AccountId(0)));
 
     let first_page: StatementPage = parse_json(cluster.get(0, &format!("{path}&limit=2")));
@@ -33,7 +33,7 @@ fn statement_pages_stay_at_one_height_while_transfers_continue() {
     let text = response.text().unwrap();
     let [header, row] = text.lines().collect::<Vec<_>>()[..] else { panic!("{text}") };
     assert_eq!(header, "height,index,timestamp_ms,request_id,from,to,amount,reference,balance");
-    let expected = format!("{},0,3,4,{},{}", "02".repeat(16), u64::MAX, GENESIS_BALANCE + 15);
+    let expected = format!("{},0,3,4,{},{}", second.request.key.id, u64::MAX, GENESIS_BALANCE + 15);
     assert!(row.starts_with(&format!("{height},0,")) && row.ends_with(&expected), "{row}");
 }
 

@@ -15,8 +15,8 @@ fn sign_calls(cluster: &Cluster, id: u8, checked_height: Height, keys: &[&str]) 
         call.push_transfer(transfer, key.parse().unwrap());
         call
     });
-    let (key, expiry_ms) =
-        (RequestKey { member: MEMBER, id: RequestId([id; 16]) }, get_unix_ms() + 110_000);
+    let expiry_ms = get_unix_ms() + 110_000;
+    let key = RequestKey { member: MEMBER, id: RequestId::new(expiry_ms, id.into()) };
     Request::from_calls(key, expiry_ms, Lane::Keys, checked_height, Salt([id; 16]), calls)
         .sign(cluster.committee.genesis_root(), &create_transfer_key(0))
 }

@@ -43,9 +43,13 @@ fn reused_id_is_a_conflict_until_its_expiry_and_then_absent() {
     let cluster = Cluster::start(1);
     let first = cluster.sign_request(0, 1, vec![create_transfer(0, 1, 5)]);
     let receipt = cluster.save(0, &first);
-    let other = cluster.sign_request(0, 1, vec![create_transfer(0, 1, 6)]);
-    expect_problem(cluster.submit(0, &other), ErrorCode::RequestConflict);
-    let expired = cluster.sign_with_expiry(0, 1, other.request.operations, get_unix_ms() - 1);
+    let sign_other = |expiry_ms| {
+        cluster.sign_with_key(first.request.key, vec![create_transfer(0, 1, 6)], expiry_ms)
+    };
+    for expiry_ms in [first.request.expiry_ms, first.request.expiry_ms + 1] {
+        expect_problem(cluster.submit(0, &sign_other(expiry_ms)), ErrorCode::RequestConflict);
+    }
+    let expired = sign_other(get_unix_ms() - 1);
     assert!(matches!(parse_borsh(cluster.submit(0, &expired)), RequestStatus::Absent(_)));
 
     let path = paths::format_receipt(first.request.key);
@@ -121,17 +125,16 @@ fn bad_input_gets_a_specific_error_and_changes_nothing() {
     assert_eq!(cluster.save(0, &valid).leaf.outcomes, [Outcome::Applied]);
 }
 
-/// The ledger's rules exclude a repeated id only until the first request's expiry. This takes over
-/// 2 minutes, because a start needs the batches of the last `MAX_EXPIRY_MS`.
+/// This takes over 2 minutes, because a start needs the batches of the last `MAX_EXPIRY_MS`.
 #[test]
-#[ignore = "known failure: the admitting validator and the leader lack the batch of the first use"]
 fn reused_id_does_not_execute_under_a_leader_that_lost_its_first_use() {
     let mut cluster = Cluster::start_with(1, |config| {
         config.storage.snapshot_interval_heights = 1.try_into().unwrap();
     });
     let sign_transfer =
         |cluster: &Cluster, id| cluster.sign_request(0, id, vec![create_transfer(0, 1, 5)]);
-    cluster.save(0, &sign_transfer(&cluster, 1));
+    let first = sign_transfer(&cluster, 1);
+    cluster.save(0, &first);
     // A start seals the segment that has the first use.
     cluster.stop_node(0);
     cluster.start_node(0);
@@ -149,7 +152,9 @@ fn reused_id_does_not_execute_under_a_leader_that_lost_its_first_use() {
     cluster.start_node(0);
     let next = sign_transfer(&cluster, 5);
     wait_until("a request to be accepted", || cluster.submit(0, &next).status().is_success());
-    let response = cluster.submit(0, &sign_transfer(&cluster, 1));
+    let second =
+        cluster.sign_with_key(first.request.key, first.request.operations, get_unix_ms() + 110_000);
+    let response = cluster.submit(0, &second);
     assert_eq!(cluster.get_balance(0, 0, Height(0)), Some(GENESIS_BALANCE - 25), "paid twice");
     expect_problem(response, ErrorCode::RequestConflict);
 }

@@ -154,9 +154,13 @@ fn validators_execute_no_request_of_a_revoked_key() {
     let send_request = |expected_code, lifetime_ms: u64| {
         let (from, to, amount) = (AccountId(0), AccountId(1), Amount(1));
         let transfer = Transfer { from, to, amount, reference: 0, linked: false };
+        let expiry_ms = get_unix_time_ms() + lifetime_ms;
         let request = Request {
-            key: RequestKey { member: MemberIndex(0), id: RequestId(rand::random()) },
-            expiry_ms: get_unix_time_ms() + lifetime_ms,
+            key: RequestKey {
+                member: MemberIndex(0),
+                id: RequestId::new(expiry_ms, rand::random()),
+            },
+            expiry_ms,
             operations: vec![Operation::Transfer(transfer)],
             extension: None,
             fields: Default::default(),

@@ -56,7 +56,8 @@ impl HeldRequest {
         let call = Call { key, operations: vec![Operation::Transfer(transfer)], ..Call::default() };
         let expiry_ms = client.compute_expiry_ms(DEFAULT_EXPIRY);
         let signed = signer.sign_calls([call], Lane::Keys, checked_height, expiry_ms).unwrap();
-        let request = Request { expiry_ms: get_unix_time_ms() + lifetime_ms, ..signed.request };
+        let mut request = Request { expiry_ms: get_unix_time_ms() + lifetime_ms, ..signed.request };
+        request.key.id = RequestId::new(request.expiry_ms, request.key.id.get_nonce());
         let root = client.committee().genesis_root();
         Self(client, request.sign(root, &TransferKey::from_seed(&seed)))
     }

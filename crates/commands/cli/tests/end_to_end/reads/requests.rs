@@ -62,8 +62,8 @@ impl<'a> RequestSender<'a> {
 }
 
 pub fn create_request(call: Call, checked_height: u64, lifetime_ms: u64) -> Request {
-    let key = RequestKey { member: MemberIndex(0), id: RequestId(rand::random()) };
     let (expiry_ms, salt) = (get_unix_time_ms() + lifetime_ms, Salt(rand::random()));
+    let key = RequestKey { member: MemberIndex(0), id: RequestId::new(expiry_ms, rand::random()) };
     Request::from_calls(key, expiry_ms, Lane::Keys, Height(checked_height), salt, [call])
 }
 
@@ -140,7 +140,8 @@ fn reused_id_does_not_stay_pending_on_a_validator_whose_disk_hung_during_its_fir
         }"#;
     let (_machine, workspace) = (lock_machine(), Workspace::new());
     workspace.compile_preload_library("shim", SHIM_SOURCE);
-    let devnet = workspace.start_devnet("--accounts 8");
+    // Later rules refuse the request without the history.
+    let devnet = workspace.start_devnet("--accounts 8 --rules-version 1");
     let leader = workspace.get_status()["leader"].as_u64().unwrap() as usize;
     let (sender, follower) = (RequestSender::new(&workspace, &devnet, 0), (leader + 2) % 4);
     devnet.kill_validators(&[follower]);
@@ -166,6 +167,34 @@ fn reused_id_does_not_stay_pending_on_a_validator_whose_disk_hung_during_its_fir
     assert_eq!(sender.send_request(follower, &second), Err(ErrorCode::RequestConflict));
 }
 
+#[test]
+fn seal_of_rules_2_refuses_an_id_without_its_expiry_and_keeps_the_receipt_of_a_saved_one() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let devnet = workspace.start_devnet("--accounts 8 --rules-version 1");
+    let sender = RequestSender::new(&workspace, &devnet, 0);
+    let create_unbound_request = |id, lifetime_ms| {
+        let mut request = create_request(create_payment(None, "ONCE"), 0, lifetime_ms);
+        request.key.id = id;
+        request
+    };
+    let saved = create_unbound_request(RequestId([1; 16]), 110_000);
+    let height = sender.send_request(0, &saved).unwrap().unwrap();
+    // Its id becomes valid with a later expiry.
+    let later_id = RequestId::new(get_unix_time_ms() + 110_000, 0);
+    sender.send_request(0, &create_unbound_request(later_id, 60_000)).unwrap().unwrap();
+
+    let seal_height = &apply_change(&workspace, "--rules-version 2")["height"];
+    let read = format!("balance {CLUSTER} --account 0 --validator 0 --min-height {seal_height}");
+    workspace.expect_json(0, &read);
+    assert_eq!(sender.send_request(0, &saved), Ok(Some(height)));
+    let unbound = create_unbound_request(RequestId([2; 16]), 110_000);
+    assert_eq!(sender.send_request(0, &unbound), Err(ErrorCode::InvalidRequest));
+    assert_eq!(sender.send_request(0, &create_unbound_request(unbound.key.id, 0)), Ok(None));
+    let reused =
+        Request { expiry_ms: later_id.get_expiry_ms(), ..create_unbound_request(later_id, 0) };
+    assert_eq!(sender.send_request(0, &reused), Err(ErrorCode::RequestConflict));
+}
+
 /// Saves a request, and waits for its expiry.
 fn save_expired_request(sender: &RequestSender, validator: usize) -> Request {
     let mut attempts =
@@ -177,9 +206,16 @@ fn save_expired_request(sender: &RequestSender, validator: usize) -> Request {
 }
 
 /// Calls `inject_fault` between the id's two uses, with the index of the validator that missed the first.
-fn check_reused_id(inject_fault: impl FnOnce(&Workspace, &mut Devnet, usize)) {
+fn check_reused_id(inject_fault: impl Fn(&Workspace, &mut Devnet, usize)) {
+    [1, 2].into_iter().for_each(|version| check_reused_id_under_rules(version, &inject_fault));
+}
+
+fn check_reused_id_under_rules(
+    version: u16,
+    inject_fault: impl Fn(&Workspace, &mut Devnet, usize),
+) {
     let (_machine, workspace) = (lock_machine(), Workspace::new());
-    let mut devnet = workspace.start_devnet("--accounts 8");
+    let mut devnet = workspace.start_devnet(&format!("--accounts 8 --rules-version {version}"));
     let leader = workspace.get_status()["leader"].as_u64().unwrap() as usize;
     let (sender, paused) = (RequestSender::new(&workspace, &devnet, 0), (leader + 2) % 4);
     devnet.send_signal(paused, Signal::STOP);

@@ -83,6 +83,38 @@ fn reference_of_over_35_characters_needs_rules_2() {
 }
 
 #[test]
+fn seal_of_rules_2_invalidates_only_a_request_whose_id_names_another_expiry() {
+    let mut chain = TestChain::with_rules(1, Digest::default()).unwrap();
+    let bound = sign_request(&chain.epochs, false);
+    let reused = Request { expiry_ms: 1, ..bound.request.clone() };
+    let reused = reused.sign(chain.epochs.genesis_root(), &derive_key("transfer", 0));
+    assert_eq!(find_error(&chain.epochs, &reused), None);
+    let earlier = chain.epochs.get_latest().members.clone();
+    assert!(!earlier.binds_ids_since(u64::MAX));
+
+    chain.seal_change(chain.approve_change(Authority::Quorum, vec![ACTIVATION], 0..3));
+    let error = RequestError::IdExpiry { expiry_ms: 1, id_expiry_ms: 0 };
+    assert_eq!(find_error(&chain.epochs, &reused), Some(error));
+    let latest = chain.epochs.get_latest();
+    assert!(latest.members.accepts_request_of(&earlier, &bound.request));
+    assert!(!latest.members.accepts_request_of(&earlier, &reused.request));
+    assert!(chain.epochs.verify_past_request(reused).is_ok());
+    let seal_ms = latest.committee.start_header().timestamp_ms;
+    assert!(latest.members.binds_ids_since(seal_ms + 1));
+    assert!(!latest.members.binds_ids_since(seal_ms));
+}
+
+#[test]
+fn successor_of_an_id_keeps_its_expiry_and_that_of_a_random_id_is_unchanged() {
+    let first = RequestId::new(1_800_000_000_000, 7);
+    let second = first.compute_successor();
+    assert_eq!(second.get_expiry_ms(), first.get_expiry_ms());
+    assert_ne!(second, first);
+    let random = RequestId([7; 16]);
+    assert_eq!(random.compute_successor().0, Digest::compute("next request id", &random).0[..16]);
+}
+
+#[test]
 fn rules_2_needs_circuit_2_and_an_unknown_version_is_named() {
     let error = RulesError::Circuit(2);
     assert_eq!(TestChain::with_rules(2, CIRCUIT_1_PARAMETERS).err(), Some(error.into()));

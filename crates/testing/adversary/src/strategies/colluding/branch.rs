@@ -163,9 +163,10 @@ impl BranchLeader {
     fn create_full_batch(&self, attacker: &mut Attacker) -> Batch {
         let create_request = |_| {
             let member = MemberIndex(attacker.context.index.0);
-            let key = RequestKey { member, id: RequestId(attacker.rng.random()) };
+            let expiry_ms = attacker.now.unix_ms + 60_000;
+            let key = RequestKey { member, id: RequestId::new(expiry_ms, attacker.rng.random()) };
             let operations = vec![Operation::OpenAccount; MAX_REQUEST_OPERATIONS];
-            let request = Request::new(key, attacker.now.unix_ms + 60_000, operations);
+            let request = Request::new(key, expiry_ms, operations);
             (self.coalition.sign_request)(request, attacker.context.committee.genesis_root())
         };
         let request_count = MAX_BATCH_OPERATIONS / MAX_REQUEST_OPERATIONS;

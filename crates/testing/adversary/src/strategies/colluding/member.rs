@@ -126,14 +126,14 @@ impl ColludingMember {
         lifetime_ms: i64,
     ) -> SignedRequest {
         let member = MemberIndex(attacker.context.index.0);
-        let key = RequestKey { member, id: RequestId(attacker.rng.random()) };
+        let expiry_ms = attacker.now.unix_ms.saturating_add_signed(lifetime_ms);
+        let key = RequestKey { member, id: RequestId::new(expiry_ms, attacker.rng.random()) };
         let (from, to, amount) = (AccountId(0), AccountId(0), Amount(0));
         let create_transfer = |_| {
             let reference = attacker.rng.random();
             Operation::Transfer(Transfer { from, to, amount, reference, linked: false })
         };
         let operations = (0..operation_count).map(create_transfer).collect();
-        let expiry_ms = attacker.now.unix_ms.saturating_add_signed(lifetime_ms);
         self.sign_request(attacker, Request::new(key, expiry_ms, operations))
     }
 
