@@ -14,7 +14,7 @@ use silverbrook_cli_support::keys::{
 };
 use silverbrook_cli_support::session::LedgerArguments;
 use silverbrook_types::{
-    Action, Authority, ChangeError, Digest, EpochDescriptor, FormatVersion, GenesisRoot,
+    Action, Authority, ChangeError, Digest, EpochDescriptor, FormatVersion, GenesisRoot, GrantId,
     KeyPurpose, MemberIndex, NewKey, NewMember, NewValidatorKey, QuotaChange, Setting, TransferKey,
     ValidatorKeys, is_valid_member_name,
 };
@@ -46,7 +46,7 @@ struct ActionArguments {
     /// Remove a member's validator and its vote on changes
     #[arg(long, value_name = "INDEX")]
     remove_member: Vec<MemberIndex>,
-    /// Stop a member from paying
+    /// Stop a member from paying, and end its unlocked grants
     #[arg(long, value_name = "INDEX")]
     freeze: Vec<MemberIndex>,
     /// Let a frozen member pay again
@@ -55,6 +55,9 @@ struct ActionArguments {
     /// Withdraw the quorum's replacement of a member's admin key, before that key is installed
     #[arg(long, value_name = "INDEX")]
     cancel_admin_key: Vec<MemberIndex>,
+    /// End a grant, also a locked one
+    #[arg(long, value_name = "HEX")]
+    end_grant: Vec<GrantId>,
     /// Set the number of accounts that a member may still open
     #[arg(long, value_name = "INDEX=COUNT", value_parser = parse_quota)]
     set_quota: Vec<QuotaChange>,
@@ -114,6 +117,7 @@ impl ActionArguments {
             self.freeze.into_iter().map(|member| Action::SetFrozen { member, is_frozen: true }),
             self.unfreeze.into_iter().map(|member| Action::SetFrozen { member, is_frozen: false }),
             self.cancel_admin_key.into_iter().map(|member| Action::CancelAdminKey { member }),
+            self.end_grant.into_iter().map(|grant_id| Action::EndGrant { grant_id }),
             self.set_quota.into_iter().map(Action::SetQuota),
             self.set.into_iter().map(|(setting, value)| Action::SetSetting { setting, value }),
             self.rules_version.map(|version| Action::SetRulesVersion { version }),

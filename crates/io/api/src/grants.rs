@@ -1,9 +1,79 @@
-//! JSON views of grants.
+//! The query for proved grants, and their JSON views.
 
+use std::fmt;
+use std::str::FromStr;
+
+use borsh::{BorshDeserialize, BorshSerialize};
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
-use silverbrook_types::{AccountId, Grant, GrantEvent, GrantId, GrantTerms, MemberIndex};
+use silverbrook_types::limits::MAX_REQUEST_OPERATIONS;
+use silverbrook_types::{
+    AccountId, Amount, Grant, GrantEvent, GrantFilter, GrantId, GrantKey, GrantProof, GrantTerms,
+    Height, MemberIndex,
+};
 use utoipa::ToSchema;
+
+/// Bound on `filter.limit` of a [`GrantQuery`], and on its `accounts`.
+pub const MAX_QUERY_ITEMS: usize = 2 * MAX_REQUEST_OPERATIONS;
+/// Bound on the encoding of a `Certified<ProvedGrants>`: a full table, and the most account proofs.
+pub const MAX_PROVED_GRANTS_BYTES: usize = 16 << 20;
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct GrantQuery {
+    pub filter: GrantFilter,
+    /// The accounts to prove. `None` stands for those of the selected grants.
+    pub accounts: Option<Vec<AccountId>>,
+}
+
+/// Grants and accounts of one height. `P` is `AccountProof`.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ProvedGrants<P> {
+    pub grants: GrantProof,
+    /// In the order of [`GrantQuery::list_accounts`].
+    pub accounts: Vec<P>,
+}
+
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema, strum::EnumString,
+)]
+#[serde(rename_all = "snake_case")]
+#[strum(serialize_all = "snake_case")]
+pub enum GrantRole {
+    Owner,
+    Grantee,
+}
+
+/// The first grant of a page, as `OWNER-ACCOUNT`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(into = "String", try_from = "String")]
+pub struct GrantCursor(pub GrantKey);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("expected the `next_cursor` of a page of grants, of the form OWNER-ACCOUNT")]
+pub struct GrantCursorError;
+
+/// A live grant, with its account's balance at the same height.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct GrantRecord {
+    #[serde(flatten)]
+    pub grant: GrantFields,
+    /// Null unless `owner` owns the account. Such a grant debits nothing, and its grantee never sees it.
+    #[schema(value_type = Option<String>, required = true)]
+    pub balance: Option<Amount>,
+    #[schema(value_type = u64)]
+    pub height: Height,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct GrantPage {
+    #[schema(value_type = u64)]
+    pub height: Height,
+    /// In increasing order of owner and account.
+    pub grants: Vec<GrantRecord>,
+    /// Null on the last page. An earlier page may be short, and a later one is of a later height.
+    #[schema(value_type = Option<String>)]
+    pub next_cursor: Option<GrantCursor>,
+}
 
 /// A grant as its owner signed it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -38,6 +108,52 @@ pub enum GrantChangeKind {
     /// Also a renewal.
     Created,
     Ended,
+}
+
+impl GrantRecord {
+    /// Whether `member` is the owner, or the grantee of a grant that can debit its account.
+    pub fn is_visible_to(&self, member: MemberIndex) -> bool {
+        member == self.grant.owner || member == self.grant.grantee && self.balance.is_some()
+    }
+}
+
+impl GrantQuery {
+    /// `grants` are those that the filter selects.
+    pub fn list_accounts(&self, grants: &[Grant]) -> Vec<AccountId> {
+        let list_granted = || grants.iter().map(|grant| grant.terms.account).collect();
+        self.accounts.clone().unwrap_or_else(list_granted)
+    }
+}
+
+impl fmt::Display for GrantCursor {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{}-{}", self.0.owner, self.0.account)
+    }
+}
+
+impl FromStr for GrantCursor {
+    type Err = GrantCursorError;
+
+    fn from_str(text: &str) -> Result<Self, GrantCursorError> {
+        let parse_key = |(owner, account): (&str, &str)| {
+            Some(Self(GrantKey { owner: owner.parse().ok()?, account: account.parse().ok()? }))
+        };
+        text.split_once('-').and_then(parse_key).ok_or(GrantCursorError)
+    }
+}
+
+impl From<GrantCursor> for String {
+    fn from(cursor: GrantCursor) -> Self {
+        cursor.to_string()
+    }
+}
+
+impl TryFrom<String> for GrantCursor {
+    type Error = GrantCursorError;
+
+    fn try_from(text: String) -> Result<Self, GrantCursorError> {
+        text.parse()
+    }
 }
 
 impl From<Grant> for GrantFields {

@@ -28,6 +28,8 @@ pub const ACCOUNT_PROOF: &str = "/v1/accounts/{account}/proof";
 pub const STATEMENT: &str = "/v1/accounts/{account}/statement";
 /// `GET` with `ReadQuery`. Returns a Borsh `Certified<AccountTable>`.
 pub const ACCOUNTS: &str = "/v1/accounts";
+/// `POST` a Borsh `GrantQuery`, with `ReadQuery`. Returns a Borsh `Certified<ProvedGrants>`.
+pub const GRANT_PROOF: &str = "/v1/grants/proof";
 /// `GET` with `ReadQuery`. Returns the Borsh `FinalityCertificate` of the last finalized height.
 pub const CERTIFICATE: &str = "/v1/certificate";
 /// `GET` with `TimeQuery`. Returns the Borsh `[FinalityCertificate; 2]` of the last height at or

@@ -52,6 +52,8 @@ pub enum ErrorCode {
     UnknownMember,
     /// No finalized batch that this validator stores holds the request.
     UnknownRequest,
+    /// Gateway only: the member is neither the owner nor the grantee of a live grant with this id.
+    UnknownGrant,
     MethodNotAllowed,
     /// The request body did not arrive in time.
     BodyTimeout,
@@ -106,9 +108,11 @@ impl ErrorCode {
             Self::Malformed => 400,
             Self::Unauthorized => 401,
             Self::Forbidden | Self::LimitExceeded => 403,
-            Self::NotFound | Self::UnknownAccount | Self::UnknownMember | Self::UnknownRequest => {
-                404
-            }
+            Self::NotFound
+            | Self::UnknownAccount
+            | Self::UnknownMember
+            | Self::UnknownGrant
+            | Self::UnknownRequest => 404,
             Self::MethodNotAllowed => 405,
             Self::BodyTimeout => 408,
             Self::RequestConflict

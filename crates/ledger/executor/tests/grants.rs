@@ -450,21 +450,26 @@ fn proof_shows_exactly_the_selected_grants() {
     ledger.execute_operations(OTHER, &[create_grant(3, 0, EXPIRY_MS, false)]);
     let header = ledger.create_header();
     assert_eq!(borsh::from_slice::<FinalityHeader>(&encode(&header)).unwrap(), header);
-    let all = GrantFilter { limit: 9, ..GrantFilter::default() };
-    let to_grantee = GrantFilter { grantee: Some(MemberIndex(GRANTEE)), ..all };
-    let start = GrantKey { owner: MemberIndex(OWNER), account: AccountId(2) };
-    for (filter, expected) in [
-        (to_grantee, &ids[..]),
-        (GrantFilter { limit: 2, ..to_grantee }, &ids[..2]),
-        (GrantFilter { start, ..to_grantee }, &ids[2..]),
-        (GrantFilter { owner: Some(MemberIndex(OWNER)), ..all }, &ids[1..]),
-        (GrantFilter { id: Some(ids[1]), ..all }, &ids[1..2]),
-        (GrantFilter { owner: Some(MemberIndex(GRANTEE)), ..all }, &[]),
+    let create_filter = |condition, start, limit| GrantFilter { condition, start, limit };
+    let create_key =
+        |owner, account| GrantKey { owner: MemberIndex(owner), account: AccountId(account) };
+    let (first, to_grantee) =
+        (GrantKey::default(), || GrantCondition::Grantee(MemberIndex(GRANTEE)));
+    let keys = [create_key(OWNER, 5), create_key(GRANTEE, 2)];
+    let omitted = create_filter(GrantCondition::Grantee(MemberIndex(0)), first, 9);
+    for (filter, expected) in &[
+        (create_filter(to_grantee(), first, 9), &ids[..]),
+        (create_filter(to_grantee(), first, 2), &ids[..2]),
+        (create_filter(to_grantee(), create_key(OWNER, 2), 9), &ids[2..]),
+        (create_filter(GrantCondition::Owner(MemberIndex(OWNER)), first, 9), &ids[1..]),
+        (create_filter(GrantCondition::Id(ids[1]), first, 9), &ids[1..2]),
+        (create_filter(GrantCondition::Keys(keys.into()), first, 9), &ids[2..]),
+        (create_filter(GrantCondition::Owner(MemberIndex(GRANTEE)), first, 9), &[]),
     ] {
         let (grants, proof) = ledger.table.prove_grants(filter);
-        assert_eq!(grants.iter().map(|grant| grant.id).collect_vec(), expected);
+        assert_eq!(grants.iter().map(|grant| grant.id).collect_vec(), *expected);
         assert_eq!(proof.verify(filter, &header), Ok(grants));
-        assert!(proof.verify(all, &header).is_err(), "it omits the grant to member 0");
+        assert!(proof.verify(&omitted, &header).is_err());
         for stale in [&empty, &earlier] {
             assert!(stale.table.prove_grants(filter).1.verify(filter, &header).is_err());
         }

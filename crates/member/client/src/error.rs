@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use silverbrook_api::{ErrorCode, Problem};
 use silverbrook_types::{
-    AccountId, Epoch, GenesisError, GenesisRoot, Height, LaneError, RequestError, SealError,
-    ValidatorIndex, VerificationError,
+    AccountId, Epoch, GenesisError, GenesisRoot, GrantRootError, Height, LaneError, RequestError,
+    SealError, ValidatorIndex, VerificationError,
 };
 
 #[derive(Clone, Debug, thiserror::Error)]
@@ -88,6 +88,8 @@ pub enum ProofError {
     Genesis(#[from] GenesisError),
     #[error(transparent)]
     Signature(#[from] VerificationError),
+    #[error(transparent)]
+    Grants(#[from] GrantRootError),
     #[error("invalid epoch chain: {0}")]
     EpochChain(#[from] SealError),
     #[error("two different headers are certified at height {0}: the ledger has forked")]

@@ -32,6 +32,8 @@
 //! # }
 //! ```
 //!
+//! A member gives, uses and ends a grant with an [`Operation`](silverbrook_types::Operation) too.
+//! [`Client::list_grants`] reads grants, and [`Client::predict_transfers`] is a dry run.
 //! [`HistoryReader`] reads feeds, statements and past balances.
 //! `examples/time_features.rs` also reads a statement and a feed, and verifies receipts offline.
 //!
@@ -50,6 +52,7 @@ mod epochs;
 mod error;
 mod failover;
 mod freshness;
+mod grants;
 mod grouping;
 mod history;
 mod keyring;
@@ -57,6 +60,7 @@ mod lane;
 mod linger;
 mod liveness;
 mod payments;
+mod prediction;
 mod proof_file;
 mod read;
 mod receipt;
@@ -77,6 +81,7 @@ pub use history::{
 };
 pub use keyring::KeySource;
 pub use lane::{LaneReader, VerifiedPage};
+pub use prediction::{PredictedTransfer, Prediction};
 pub use proof_file::{ProofFile, ProofVerifier, VerifiedClaim};
 pub use read::{VerifiedAccount, VerifiedAccountTable};
 pub use receipt::{Completion, SavedOperations, VerifiedCall, VerifiedReceipt};

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use borsh::BorshDeserialize;
+use bytes::Bytes;
 use silverbrook_api::{AccountRecord, AccountTable, Certified, ErrorCode, Problem, paths};
 use silverbrook_state::{AccountProof, State};
 use silverbrook_types::limits::MAX_ACCOUNTS;
@@ -53,7 +54,7 @@ impl Client {
         let accept =
             |(), certificate: SharedCertificate| async move { Ok((**certificate).clone()) };
         self.read_certified(
-            paths::CERTIFICATE,
+            (paths::CERTIFICATE, None),
             min_height,
             |_| MAX_SMALL_BODY_BYTES,
             schedule,
@@ -73,7 +74,8 @@ impl Client {
             (paths::format_account_proof(id), Schedule::new(timeout, MIN_HEDGE_DELAY));
         let verify =
             move |proof, certificate| async move { VerifiedAccount::new(id, proof, certificate) };
-        self.read_certified(&path, min_height, |_| MAX_SMALL_BODY_BYTES, schedule, verify).await
+        self.read_certified((&path, None), min_height, |_| MAX_SMALL_BODY_BYTES, schedule, verify)
+            .await
     }
 
     /// Reads every account at one finalized height of at least `min_height`, and recomputes the root.
@@ -83,8 +85,14 @@ impl Client {
         timeout: Duration,
     ) -> Result<VerifiedAccountTable, ClientError> {
         let (get_max_bytes, schedule) = (Self::get_max_table_bytes, create_table_schedule(timeout));
-        self.read_certified(paths::ACCOUNTS, min_height, get_max_bytes, schedule, verify_table)
-            .await
+        self.read_certified(
+            (paths::ACCOUNTS, None),
+            min_height,
+            get_max_bytes,
+            schedule,
+            verify_table,
+        )
+        .await
     }
 
     /// Each quota that genesis or a known seal has granted may be used up.
@@ -100,12 +108,16 @@ impl Client {
     pub(crate) async fn fetch_certified<V: BorshDeserialize>(
         &self,
         validator: ValidatorIndex,
-        path: &str,
+        (path, body): (&str, Option<Bytes>),
         get_max_bytes: fn(&Self) -> usize,
     ) -> Result<Certified<V>, CallError> {
         loop {
             let max_bytes = get_max_bytes(self);
-            match self.get_endpoint(validator).get_borsh(path, max_bytes).await {
+            let result = match body.clone() {
+                None => self.get_endpoint(validator).get_borsh(path, max_bytes).await,
+                Some(body) => self.get_endpoint(validator).post_read(path, body, max_bytes).await,
+            };
+            match result {
                 Err(CallError::Invalid(ProofError::TooLarge(_))) => {}
                 result => return result,
             }
@@ -117,13 +129,14 @@ impl Client {
     }
 
     /// Fetches a `Certified<V>`, checks its certificate and height, and has `verify` check the value.
-    async fn read_certified<V, T, F>(
+    /// A read with a `body` is a `POST`.
+    pub(crate) async fn read_certified<V, T, F>(
         &self,
-        path: &str,
+        (path, body): (&str, Option<Bytes>),
         min_height: Height,
         get_max_bytes: fn(&Self) -> usize,
         schedule: Schedule<'_>,
-        verify: impl Fn(V, SharedCertificate) -> F + Copy + Send + 'static,
+        verify: impl Fn(V, SharedCertificate) -> F + Clone + Send + 'static,
     ) -> Result<T, ClientError>
     where
         V: BorshDeserialize + Send + 'static,
@@ -131,12 +144,14 @@ impl Client {
         F: Future<Output = Result<T, ProofError>> + Send,
     {
         let create_call = move || {
+            let (body, verify) = (body.clone(), verify.clone());
             let (path, start_height) = (Arc::<str>::from(path), self.get_verified_height());
             move |client: Client, validator| {
                 let minimum = min_height.max(client.limit_to_verified_height(start_height));
                 let path = format!("{path}?min_height={minimum}");
+                let (body, verify) = (body.clone(), verify.clone());
                 async move {
-                    let read = client.fetch_certified(validator, &path, get_max_bytes);
+                    let read = client.fetch_certified(validator, (&path, body), get_max_bytes);
                     let Certified { certificate, value } = read.await?;
                     let actual = certificate.statement.height;
                     if actual < minimum {

@@ -7,7 +7,9 @@ use silverbrook_api::{ErrorCode, Problem};
 use silverbrook_client::Rfc3339Time;
 use silverbrook_runs::PaymentRow;
 use silverbrook_submitter::CallRecord;
-use silverbrook_types::{AccountId, Amount, Call, Height, Outcome, Reference, RequestId, Transfer};
+use silverbrook_types::{
+    AccountId, Amount, Call, GrantId, Height, Operation, Outcome, Reference, RequestId, Transfer,
+};
 use utoipa::ToSchema;
 
 #[derive(Debug, Deserialize, ToSchema)]
@@ -29,7 +31,7 @@ pub struct TransferBody {
     pub from: AccountId,
     #[schema(value_type = u32, format = Int64, maximum = 4294967295_u32)]
     pub to: AccountId,
-    /// Below 2^64.
+    /// Below 2^64. A leg of 0 is skipped if its linked group has another amount.
     #[schema(value_type = String, pattern = "^[0-9]+$", example = "250")]
     pub amount: Amount,
     /// The caller's own identifier of up to 140 bytes in UTF-8, which statements and feeds repeat
@@ -40,6 +42,10 @@ pub struct TransferBody {
     /// This transfer and the next apply together or not at all.
     #[serde(default)]
     pub linked: bool,
+    /// Debits another member's account `from` under that member's grant to this one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>, pattern = "^[0-9a-fA-F]{32}$", nullable = false)]
+    pub grant_id: Option<GrantId>,
 }
 
 /// The body of a call without parameters: nothing, or the `{}` or `null` that some libraries send.
@@ -60,15 +66,21 @@ pub struct SavedSubmission {
 
 #[derive(Debug, Serialize, ToSchema)]
 pub struct OperationResult {
-    /// `applied`, `invalid`, `unknown_account`, `not_owner`, `insufficient_funds`, `linked_failed`
-    /// or `quota_exceeded`.
+    /// `applied`, `invalid`, `unknown_account`, `not_owner`, `insufficient_funds`, `linked_failed`,
+    /// `quota_exceeded`, `no_grant`, `account_locked`, `grant_exists`, `grant_limit_exceeded` or
+    /// `invalid_expiry`.
     pub status: &'static str,
-    /// Position within the batch.
-    pub index: u32,
+    /// Position within the batch. Null for a skipped leg of 0, which a look-up of the key omits.
+    #[schema(required = true)]
+    pub index: Option<u32>,
     /// The id of an opened account.
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<u32>, format = Int64)]
     pub account: Option<AccountId>,
+    /// The id of a grant that was created, renewed or ended.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>)]
+    pub grant_id: Option<GrantId>,
 }
 
 impl<S: Send + Sync> FromRequest<S> for EmptyBody {
@@ -91,16 +103,19 @@ impl From<&PaymentRow> for TransferBody {
     fn from(row: &PaymentRow) -> Self {
         let Transfer { from, to, amount, linked, .. } = row.transfer;
         let reference = Some(row.reference.clone()).filter(|value| *value != Reference::default());
-        Self { from, to, amount, reference, linked }
+        Self { from, to, amount, reference, linked, grant_id: None }
     }
 }
 
 impl From<TransferList> for Call {
     fn from(list: TransferList) -> Self {
         let mut call = Self::default();
-        for TransferBody { from, to, amount, reference, linked } in list.transfers {
+        for TransferBody { from, to, amount, reference, linked, grant_id } in list.transfers {
             let transfer = Transfer { from, to, amount, reference: 0, linked };
-            call.push_transfer(transfer, reference.unwrap_or(Reference::Number(0)));
+            call.push_operation(
+                Operation::from_debit(transfer, grant_id),
+                reference.unwrap_or_default(),
+            );
         }
         call
     }
@@ -118,11 +133,16 @@ impl From<&CallRecord> for SavedSubmission {
 impl OperationResult {
     fn new(index: u32, outcome: Outcome) -> Self {
         let account = if let Outcome::Opened(account) = outcome { Some(account) } else { None };
-        Self { status: outcome.as_str(), index, account }
+        Self {
+            status: outcome.as_str(),
+            index: Some(index),
+            account,
+            grant_id: outcome.get_grant_id(),
+        }
     }
 }
 
-fn deserialize_reference<'de, D: Deserializer<'de>>(
+pub fn deserialize_reference<'de, D: Deserializer<'de>>(
     deserializer: D,
 ) -> Result<Option<Reference>, D::Error> {
     let text = Option::<String>::deserialize(deserializer)?.filter(|text| !text.is_empty());

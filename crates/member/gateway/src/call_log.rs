@@ -10,9 +10,11 @@ use parking_lot::Mutex;
 use serde::Serialize;
 use silverbrook_api::{ErrorCode, Problem};
 use silverbrook_client::get_unix_time_ms;
+use silverbrook_types::GrantId;
 
 use crate::GatewayError;
 use crate::bodies::{SavedSubmission, TransferBody};
+use crate::grants::GrantBody;
 use crate::log_space::{DiskUsage, LogSpace};
 
 pub struct CallLog {
@@ -36,6 +38,8 @@ struct LogWriter {
 pub enum CallEvent<'a> {
     Transfers { transfers: &'a [TransferBody] },
     OpenAccount,
+    CreateGrant(&'a GrantBody),
+    EndGrant { grant_id: GrantId },
     Saved(&'a SavedSubmission),
     Error(&'a Problem),
 }

@@ -14,6 +14,7 @@ use tokio::time::Instant;
 
 use crate::GatewayError;
 use crate::compatibility::{Location, Release1Store};
+use crate::grants::check_expiries;
 use crate::reads::{MIN_READ_TIMEOUT, READ_TIMEOUT, describe_client_error};
 use crate::state::GatewayState;
 use crate::tokens::Token;
@@ -71,7 +72,7 @@ impl<'a> KeyAccess<'a> {
     /// A refusal is final: the ledger has it, so no request that a gateway has signed for the key can execute.
     pub async fn submit_call(&self, call: Call) -> Result<KeyStatus, Problem> {
         // The rare cases are boxed, because every call would otherwise hold their large futures.
-        match self.token.check_call(&call) {
+        match self.token.check_call(&call).and_then(|()| check_expiries(self.gateway, &call)) {
             Ok(()) => self.attempt_call(&call, Intent::Pay).await,
             Err(problem) if problem.code == ErrorCode::Malformed => {
                 match Box::pin(self.find_status(&call)).await? {

@@ -30,7 +30,8 @@ use crate::startup::StartupServer;
 use crate::state::{Gateway, GatewayState};
 use crate::tls::{CertificateLoader, TlsFiles};
 use crate::{
-    GatewayError, height_floor, monitoring, open_calls, reads, runs, stopping, tokens, writes,
+    GatewayError, grants, height_floor, monitoring, open_calls, reads, runs, settlement, stopping,
+    tokens, writes,
 };
 
 const MIN_TOKEN_LENGTH: usize = 32;
@@ -138,6 +139,10 @@ fn build_router(gateway: Gateway) -> Router {
     let (router, mut document) = OpenApiRouter::with_openapi(GatewayDocument::openapi())
         .routes(routes!(writes::submit_transfers))
         .routes(routes!(runs::submit_run))
+        .routes(routes!(settlement::predict_transfers))
+        .routes(routes!(grants::create_grant, grants::list_grants))
+        .routes(routes!(grants::get_grant))
+        .routes(routes!(grants::end_grant))
         .routes(routes!(writes::open_account))
         .routes(routes!(writes::get_submission))
         .routes(routes!(writes::get_receipt))

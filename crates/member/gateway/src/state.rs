@@ -28,6 +28,7 @@ use crate::{GatewayConfig, GatewayError};
 
 /// A revocation, a new certificate or a rotation of the call log takes effect within this time.
 const RELOAD_INTERVAL: Duration = Duration::from_millis(250);
+const MAX_DRY_RUNS: usize = 8;
 
 pub type Gateway = Arc<GatewayState>;
 
@@ -39,6 +40,8 @@ pub struct GatewayState {
     pub account_list: AccountListCache,
     /// Held during a run's prediction, which may download the table of all accounts.
     pub prediction_lock: FairSemaphore<Owner>,
+    /// Held during a dry run of transfers, whose proofs take up to 16 MiB.
+    pub dry_run_permits: FairSemaphore<Owner>,
     pub paid_rows: PaidRowFinder,
     pub open_runs: OpenRuns,
     /// The time from accepting a call to its expiry.
@@ -89,6 +92,7 @@ impl GatewayState {
             history: HistoryReader::new(&client, Some(ValidatorIndex(member.0)), READ_TIMEOUT),
             account_list: AccountListCache::default(),
             prediction_lock: FairSemaphore::new(1),
+            dry_run_permits: FairSemaphore::new(MAX_DRY_RUNS),
             paid_rows,
             open_runs: OpenRuns::default(),
             expiry: config.submitter.expiry,

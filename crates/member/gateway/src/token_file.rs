@@ -44,6 +44,9 @@ pub struct Permissions {
     pub max_call_amount: Option<Amount>,
     /// Per UTC day, over all of the member's gateways.
     pub max_daily_amount: Option<Amount>,
+    /// Whether it may create and end grants, which no amount limits.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub manage_grants: bool,
     /// The token that the last renewal replaced.
     pub replaced: Option<ReplacedToken>,
     /// Those of earlier renewals, if they were still valid at the last one.
@@ -63,6 +66,7 @@ pub struct ReplacedToken {
 pub(crate) enum Violation {
     ReadOnly,
     Account,
+    Grants,
     CallAmount { amount: Amount, limit: Amount },
 }
 
@@ -138,6 +142,16 @@ impl Permissions {
     pub(crate) fn check_operations(&self, operations: &[Operation]) -> Result<(), Violation> {
         if self.read_only {
             return Err(Violation::ReadOnly);
+        }
+        let manages_grant = |operation: &Operation| match operation {
+            Operation::CreateGrant { .. } | Operation::EndGrant(_) => true,
+            Operation::Transfer(_)
+            | Operation::DelegatedTransfer { .. }
+            | Operation::OpenAccount => false,
+        };
+        let has_amount_limit = self.max_call_amount.or(self.max_daily_amount).is_some();
+        if (!self.manage_grants || has_amount_limit) && operations.iter().any(manages_grant) {
+            return Err(Violation::Grants);
         }
         self.check_debits(operations)?;
         let amount = sum_amounts(operations);

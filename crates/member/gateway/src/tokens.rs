@@ -51,6 +51,7 @@ pub(crate) struct TokenDescription {
     #[schema(value_type = Option<String>, format = DateTime)]
     expires: Option<Timestamp>,
     read_only: bool,
+    manage_grants: bool,
     #[schema(value_type = Option<Vec<u64>>)]
     accounts: Option<BTreeSet<AccountId>>,
     #[schema(value_type = Option<String>)]
@@ -70,8 +71,15 @@ pub(crate) async fn get_token(
     Extension(token): Extension<Arc<Token>>,
     _: Query<EmptyQuery>,
 ) -> Result<Json<TokenDescription>, Problem> {
-    let Permissions { expires, read_only, accounts, max_call_amount, max_daily_amount, .. } =
-        token.permissions.clone();
+    let Permissions {
+        expires,
+        read_only,
+        manage_grants,
+        accounts,
+        max_call_amount,
+        max_daily_amount,
+        ..
+    } = token.permissions.clone();
     let mut remaining_daily_amount = max_daily_amount;
     if let Some(Amount(remaining)) = &mut remaining_daily_amount {
         let spent = gateway.submitter.read_spending(token.owner, READ_TIMEOUT).await;
@@ -82,6 +90,7 @@ pub(crate) async fn get_token(
         name,
         expires,
         read_only,
+        manage_grants,
         accounts,
         max_call_amount,
         max_daily_amount,
@@ -96,7 +105,10 @@ impl TokenTable {
         known: KnownTokens,
     ) -> Result<Self, GatewayError> {
         let unrestricted = unrestricted.map(compute_token_digest).map(|digest| {
-            Token::new(UNRESTRICTED_NAME, Permissions { digest, ..Permissions::default() })
+            Token::new(
+                UNRESTRICTED_NAME,
+                Permissions { digest, manage_grants: true, ..Permissions::default() },
+            )
         });
         let named = create_named_tokens(read_token_file(path.as_deref(), &known)?.tokens);
         for token in named.values().filter(|token| token.permissions.expires.is_none()) {
@@ -242,6 +254,10 @@ impl Token {
         self.permissions.read_only
     }
 
+    pub fn has_account(&self, account: AccountId) -> bool {
+        self.permissions.has_account(account)
+    }
+
     pub fn has_account_limit(&self) -> bool {
         self.permissions.accounts.is_some()
     }
@@ -249,7 +265,10 @@ impl Token {
     /// A token that is limited to accounts gets only the routes listed here. Every token may repeat a
     /// key that its name has paid, so [`Self::check_call`] decides on a submission.
     pub fn check_route(&self, method: &Method, path: &str) -> Result<(), Problem> {
-        if method == Method::POST && matches!(path, "/v1/transfers" | "/v1/runs" | "/v1/accounts") {
+        let is_submission =
+            matches!(path, "/v1/transfers" | "/v1/transfers/dry-run" | "/v1/runs" | "/v1/accounts");
+        // Each route of grants checks the token's accounts.
+        if method == Method::POST && is_submission || path.starts_with("/v1/grants") {
             return Ok(());
         }
         if self.permissions.read_only && !method.is_safe() {
@@ -299,6 +318,7 @@ impl Token {
         match violation {
             Violation::ReadOnly => self.refuse_call("is read-only"),
             Violation::Account => self.refuse_call("lacks an account that the call debits"),
+            Violation::Grants => self.refuse_call("lacks the permission --manage-grants"),
             Violation::CallAmount { amount, limit } => {
                 let detail = format!(
                     "the call's amounts sum to {amount}, but token {} has a limit of {limit} per call",

@@ -20,6 +20,7 @@ use crate::bodies::{EmptyBody, SavedSubmission, TransferList};
 use crate::call_log::{CallEvent, CallLog};
 use crate::keys::{KeyAccess, KeyStatus};
 use crate::late_results::log_result_later;
+use crate::settlement::ZeroLegs;
 use crate::state::Gateway;
 use crate::tokens::Token;
 
@@ -45,7 +46,7 @@ pub struct Caller {
     has_earlier_call: AtomicBool,
 }
 
-type Saved = Result<Json<SavedSubmission>, Problem>;
+pub type Saved = Result<Json<SavedSubmission>, Problem>;
 
 /// Submit transfers
 ///
@@ -60,11 +61,14 @@ pub async fn submit_transfers(
     Query(query): Query<WaitQuery>,
     body: Result<Json<TransferList>, JsonRejection>,
 ) -> Saved {
-    let Json(list) =
+    let Json(mut list) =
         body.map_err(|rejection| Problem::new(ErrorCode::Malformed, rejection.body_text()))?;
+    let zero_legs = ZeroLegs::remove_from(&mut list.transfers);
     caller.log_call(&gateway, CallEvent::Transfers { transfers: &list.transfers })?;
     let deadline = list.deadline;
-    caller.submit_call(&gateway, list.into(), deadline, query).await
+    let mut saved = caller.submit_call(&gateway, list.into(), deadline, query).await?;
+    zero_legs.insert_results(&mut saved.results);
+    Ok(saved)
 }
 
 /// Open an account
@@ -128,7 +132,7 @@ impl<S: Sync> FromRequestParts<S> for Caller {
 }
 
 impl Caller {
-    async fn submit_call(
+    pub async fn submit_call(
         &self,
         gateway: &Gateway,
         call: Call,

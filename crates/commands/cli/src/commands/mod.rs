@@ -10,6 +10,7 @@ mod evidence;
 mod export_proof;
 mod feed;
 mod gateway;
+mod grant;
 mod inclusion;
 mod init;
 mod node;
@@ -76,6 +77,9 @@ pub enum Command {
     Runs(runs::Arguments),
     /// Open an account with balance zero
     OpenAccount(open_account::Arguments),
+    /// Let another member debit an account, or lock it as collateral
+    #[command(subcommand)]
+    Grant(grant::Arguments),
     /// Read one verified balance
     Balance(balance::Arguments),
     /// Export every balance at one finalized height
@@ -126,6 +130,7 @@ impl Command {
             Self::Submit(arguments) => block_on(arguments.run()),
             Self::Runs(arguments) => block_on(arguments.run()),
             Self::OpenAccount(arguments) => block_on(arguments.run()),
+            Self::Grant(arguments) => block_on(arguments.run()),
             Self::Balance(arguments) => block_on(arguments.run()),
             Self::Balances(arguments) => block_on(arguments.run()),
             Self::Statement(arguments) => block_on(arguments.run()),

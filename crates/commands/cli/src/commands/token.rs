@@ -36,6 +36,9 @@ pub enum Arguments {
         /// Limit on the amounts paid in one UTC day, through all of the member's gateways
         #[arg(long, value_name = "N")]
         max_daily_amount: Option<Amount>,
+        /// Let it create grants on its accounts, and without --accounts also end grants. No amount limits a grant
+        #[arg(long, conflicts_with_all = ["read_only", "max_call_amount", "max_daily_amount"])]
+        manage_grants: bool,
     },
     /// Replace a token by a new one with the same name, limits and keys. The old one works for another day at most
     Renew {
@@ -74,22 +77,29 @@ pub struct IssueArguments {
 impl Arguments {
     pub fn run(self) -> anyhow::Result<()> {
         match self {
-            Self::Add { target, issue, read_only, accounts, max_call_amount, max_daily_amount } => {
-                issue.issue_token(&target, |entry| {
-                    ensure_input!(
-                        matches!(entry, Entry::Vacant(_)),
-                        "token {} exists; `token renew` replaces it and keeps its limits",
-                        entry.key()
-                    );
-                    Ok(entry.or_insert(Permissions {
-                        read_only,
-                        accounts: accounts.map(FromIterator::from_iter),
-                        max_call_amount,
-                        max_daily_amount,
-                        ..Permissions::default()
-                    }))
-                })
-            }
+            Self::Add {
+                target,
+                issue,
+                read_only,
+                accounts,
+                max_call_amount,
+                max_daily_amount,
+                manage_grants,
+            } => issue.issue_token(&target, |entry| {
+                ensure_input!(
+                    matches!(entry, Entry::Vacant(_)),
+                    "token {} exists; `token renew` replaces it and keeps its limits",
+                    entry.key()
+                );
+                Ok(entry.or_insert(Permissions {
+                    read_only,
+                    accounts: accounts.map(FromIterator::from_iter),
+                    max_call_amount,
+                    max_daily_amount,
+                    manage_grants,
+                    ..Permissions::default()
+                }))
+            }),
             Self::Renew { target, issue, revoke_old } => issue.issue_token(&target, |entry| {
                 let permissions = require_token(entry)?.into_mut();
                 let expires = permissions.expires.unwrap_or(Timestamp::MAX).min(compute_expiry(1));

@@ -29,7 +29,9 @@ pub struct Grant {
 }
 
 /// The key of a grant in the table, and the order of every list of grants.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize,
+)]
 pub struct GrantKey {
     pub owner: MemberIndex,
     pub account: AccountId,

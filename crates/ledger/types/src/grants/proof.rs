@@ -1,18 +1,28 @@
 //! Shows which grants match a filter, and that no other does, given a certified header.
 
+use std::collections::BTreeSet;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::table::{OwnerSummary, hash_summaries};
-use crate::{FinalityHeader, Grant, GrantId, GrantKey, GrantRootError, GrantTable, MemberIndex};
+use crate::{
+    AccountId, FinalityHeader, Grant, GrantId, GrantKey, GrantRootError, GrantTable, MemberIndex,
+};
 
-/// Selects the first `limit` grants from `start` on that meet each condition.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+/// Selects the first `limit` grants from `start` on that meet `condition`.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct GrantFilter {
-    pub owner: Option<MemberIndex>,
-    pub grantee: Option<MemberIndex>,
-    pub id: Option<GrantId>,
+    pub condition: GrantCondition,
     pub start: GrantKey,
     pub limit: usize,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum GrantCondition {
+    Owner(MemberIndex),
+    Grantee(MemberIndex),
+    Id(GrantId),
+    Keys(BTreeSet<GrantKey>),
 }
 
 /// Each owner of the table, with its grants if the filter needs them.
@@ -26,14 +36,14 @@ enum OwnerProof {
 }
 
 /// The matches so far, while the owners are visited in order.
-struct Selection {
-    filter: GrantFilter,
+struct Selection<'a> {
+    filter: &'a GrantFilter,
     grants: Vec<Grant>,
 }
 
 impl GrantTable {
     /// Returns the selected grants too.
-    pub fn prove_grants(&self, filter: GrantFilter) -> (Vec<Grant>, GrantProof) {
+    pub fn prove_grants(&self, filter: &GrantFilter) -> (Vec<Grant>, GrantProof) {
         let (mut selection, mut owners) = (Selection { filter, grants: Vec::new() }, Vec::new());
         for (owner, owned) in self.iterate_owners() {
             let proof = if selection.needs_grants(owner, owned.get_summary()) {
@@ -52,7 +62,7 @@ impl GrantProof {
     /// Returns the grants that `filter` selects at the height of `header`.
     pub fn verify(
         &self,
-        filter: GrantFilter,
+        filter: &GrantFilter,
         header: &FinalityHeader,
     ) -> Result<Vec<Grant>, GrantRootError> {
         let (mut selection, mut summaries) = (Selection { filter, grants: Vec::new() }, Vec::new());
@@ -75,24 +85,29 @@ impl GrantProof {
     }
 }
 
-impl Selection {
+impl Selection<'_> {
     fn needs_grants(&self, owner: MemberIndex, summary: &OwnerSummary) -> bool {
-        let filter = &self.filter;
-        self.grants.len() < filter.limit
-            && owner >= filter.start.owner
-            && filter.owner.is_none_or(|expected| expected == owner)
-            && filter.id.is_none_or(|id| id.get_owner() == owner)
-            && filter.grantee.is_none_or(|grantee| summary.grantees.contains(&grantee))
+        let may_match = || match &self.filter.condition {
+            GrantCondition::Owner(expected) => owner == *expected,
+            GrantCondition::Grantee(grantee) => summary.grantees.contains(grantee),
+            GrantCondition::Id(id) => owner == id.get_owner(),
+            GrantCondition::Keys(keys) => {
+                let next = keys.range(GrantKey { owner, account: AccountId(0) }..).next();
+                next.is_some_and(|key| key.owner == owner)
+            }
+        };
+        self.grants.len() < self.filter.limit && owner >= self.filter.start.owner && may_match()
     }
 
     fn add_matches(&mut self, grants: &[Grant]) {
-        let filter = &self.filter;
-        let matches = grants.iter().filter(|grant| {
-            grant.get_key() >= filter.start
-                && filter.owner.is_none_or(|owner| owner == grant.id.get_owner())
-                && filter.id.is_none_or(|id| id == grant.id)
-                && filter.grantee.is_none_or(|grantee| grantee == grant.terms.grantee)
+        let GrantFilter { condition, start, limit } = self.filter;
+        let remaining = grants.iter().filter(|grant| grant.get_key() >= *start);
+        let matches = remaining.filter(|grant| match condition {
+            GrantCondition::Owner(owner) => grant.id.get_owner() == *owner,
+            GrantCondition::Grantee(grantee) => grant.terms.grantee == *grantee,
+            GrantCondition::Id(id) => grant.id == *id,
+            GrantCondition::Keys(keys) => keys.contains(&grant.get_key()),
         });
-        self.grants.extend(matches.take(filter.limit - self.grants.len()));
+        self.grants.extend(matches.take(limit - self.grants.len()));
     }
 }

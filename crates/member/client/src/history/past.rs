@@ -94,8 +94,9 @@ impl HistoryReader {
         self.require_height(height, Some(self.timeout.as_millis() as u64)).await?;
         let call = move |client: Client, validator| async move {
             let path = paths::format_past_accounts(height);
-            let Certified { certificate, value } =
-                client.fetch_certified(validator, &path, Client::get_max_table_bytes).await?;
+            let Certified { certificate, value } = client
+                .fetch_certified(validator, (&path, None), Client::get_max_table_bytes)
+                .await?;
             if certificate.statement.height != height {
                 return Err(ProofError::OtherHeight(certificate.statement.height).into());
             }

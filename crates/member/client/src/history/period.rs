@@ -14,7 +14,7 @@ use silverbrook_types::{FinalityHeader, Height, LedgerClock};
 pub struct Day(pub Date);
 
 /// An instant with its offset from UTC.
-#[derive(Clone, Copy, Debug, Deserialize)]
+#[derive(Clone, Copy, Debug, serde::Serialize, Deserialize)]
 #[serde(try_from = "String")]
 pub struct Rfc3339Time(pub Timestamp);
 

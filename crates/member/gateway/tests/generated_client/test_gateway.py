@@ -10,6 +10,7 @@ import subprocess
 import sys
 import tempfile
 import unittest
+from datetime import UTC, datetime, timedelta
 from importlib import import_module
 from inspect import signature
 from pathlib import Path
@@ -106,7 +107,28 @@ class GeneratedClientTest(unittest.TestCase):
         accounts = self.call_operation("list_accounts").accounts
         self.assertEqual(accounts[-1].account, record.account)
         self.assertIsNone(self.call_operation("get_token").remaining_daily_amount)
+        self.check_grant_operations(record.account)
         self.assertEqual(self.called_operations, set(self.operations))
+
+    def check_grant_operations(self, account):
+        expires_at = datetime.now(UTC) + timedelta(days=1)
+        body = self.models.GrantBody(
+            account=account, grantee=1, expires_at=expires_at, is_locked=False
+        )
+        saved = self.call_operation("create_grant", idempotency_key="grant", body=body)
+        grant_id = saved.results[0].grant_id
+        grant = self.call_operation("get_grant", grant_id=grant_id)
+        self.assertEqual((grant.account, grant.balance), (account, "0"))
+        page = self.call_operation("list_grants", role=self.models.ListGrantsRole.OWNER)
+        self.assertEqual([grant.grant_id for grant in page.grants], [grant_id])
+        transfer = self.models.TransferBody(from_=account, to=0, amount="3")
+        body = self.models.TransferList([transfer])
+        prediction = self.call_operation("predict_transfers", body=body)
+        self.assertEqual(prediction.results[0].shortfall, "3")
+        ended = self.call_operation(
+            "end_grant", grant_id=grant_id, idempotency_key="end"
+        )
+        self.assertEqual(ended.results[0].status, "applied")
 
     def test_errors_parse_as_problems(self):
         rejected = self.submit_amount("python-2", 2**64 - 1)

@@ -4,6 +4,7 @@ mod access;
 mod accounts;
 mod epochs;
 mod export;
+mod grants;
 mod history;
 mod history_path;
 mod lanes;
@@ -160,6 +161,7 @@ fn build_routes() -> OpenApiRouter<Arc<Api>> {
         .routes(routes!(accounts::get_past_accounts))
         .routes(routes!(accounts::find_height))
         .routes(routes!(accounts::get_certificate))
+        .routes(routes!(grants::prove_grants))
         .routes(routes!(history::get_request))
         .routes(routes!(history::get_statement))
         .routes(routes!(history::get_feed))

@@ -11,29 +11,33 @@ use anyhow::{anyhow, bail};
 use serde_json::{Value, json};
 use silverbrook_api::Cursor;
 use silverbrook_client::{
-    DEFAULT_EXPIRY, ProofFile, RequestSigner, Rfc3339Time, VerifiedClaim, get_unix_time_ms,
+    DEFAULT_EXPIRY, PredictedTransfer, Prediction, ProofFile, RequestSigner, Rfc3339Time,
+    VerifiedClaim, get_unix_time_ms,
 };
 use silverbrook_runs::{
     CallChecker, CallEnd, CallOptions, ClientLedger, ConcurrentPayments, Doubt, Ledger, RunError,
     SavedCall, Turn, compute_call_key, explain_rejection, format_key_flag, generate_key,
 };
 use silverbrook_submitter::{IdempotencyKey, Resolution, Submission, Submitter};
-use silverbrook_types::limits::MAX_MEMBER_GRANTS;
 use silverbrook_types::{
-    AccountId, Amount, Call, Denial, MemberIndex, Operation, Outcome, Reference, SignedRequest,
-    Transfer, encode,
+    AccountId, Amount, Call, GrantId, Height, MemberIndex, Operation, Outcome, Reference,
+    SignedRequest, Transfer, encode,
 };
 use tokio::time::Instant;
 
 use self::pending::{PendingFile, find_paid_command};
+use super::grant::{explain_denial, read_grant};
 use crate::arguments::parse_seconds;
 use crate::error::{InputContext, InputError};
-use crate::files::OutputFile;
+use crate::files::{OutputFile, print_json};
 use crate::paying::{PaymentContext, convert_error, warn_of_skipped_check};
 use crate::session::{LedgerArguments, Session};
 use crate::submitter::{
     CommandSubmitter, RetentionArguments, advise_on_expiry, print_payment_result,
 };
+
+/// From, to, the amount, and the grant on `from`.
+type Leg = (AccountId, AccountId, Amount, Option<GrantId>);
 
 #[derive(clap::Args)]
 #[command(allow_negative_numbers = true)]
@@ -52,9 +56,15 @@ pub struct Arguments {
     /// Your own identifier of up to 140 bytes, which statements show. Rules version 1 allows 35 characters
     #[arg(long, value_name = "TEXT", default_value = "0")]
     reference: Reference,
+    /// Debit another member's account --from under this grant
+    #[arg(long, value_name = "HEX")]
+    grant_id: Option<GrantId>,
     /// A further transfer that applies together with the others or not at all. May be repeated
-    #[arg(long, value_name = "FROM:TO:AMOUNT", value_parser = parse_link)]
-    link: Vec<(AccountId, AccountId, Amount)>,
+    #[arg(long, value_name = "FROM:TO:AMOUNT[:GRANT_ID]", value_parser = parse_link)]
+    link: Vec<Leg>,
+    /// Send nothing, and name every transfer that would fail at the current balances
+    #[arg(long, conflicts_with_all = ["key", "receipt"])]
+    dry_run: bool,
     #[command(flatten)]
     submission: SubmissionArguments,
 }
@@ -62,7 +72,7 @@ pub struct Arguments {
 /// The options of a command that sends one request.
 #[derive(clap::Args)]
 pub struct SubmissionArguments {
-    /// With --cluster, the member that signs [default for a transfer: the owner of --from]
+    /// With --cluster, the member that signs [default for a transfer: the owner of --from, or the grantee of --grant-id]
     #[arg(long, value_name = "INDEX")]
     pub member: Option<MemberIndex>,
     /// An idempotency key, as for the gateway. A rerun with it returns the first result, from any host
@@ -92,14 +102,23 @@ pub struct SubmissionArguments {
 
 impl Arguments {
     pub async fn run(self) -> anyhow::Result<()> {
-        let Self { ledger, from, to, amount, reference, link, mut submission } = self;
+        let Self { ledger, from, to, amount, reference, grant_id, link, dry_run, mut submission } =
+            self;
         submission.refuses_once = ledger.cluster.is_some();
         let session = ledger.open_session()?;
-        let signer = session.load_debit_signer(submission.member, from, submission.timeout).await?;
+        let (mut member, timeout) = (submission.member, submission.timeout);
+        if let Some(id) = grant_id.filter(|_| member.is_none() && ledger.cluster.is_some()) {
+            member = Some(read_grant(&session, id, Height(0), timeout).await?.grant.grantee);
+        }
+        let signer = session.load_debit_signer(member, from, timeout).await?;
         let mut call = Call::default();
-        for (index, &(from, to, amount)) in [(from, to, amount)].iter().chain(&link).enumerate() {
+        let first = [(from, to, amount, grant_id)];
+        for (index, &(from, to, amount, grant_id)) in first.iter().chain(&link).enumerate() {
             let transfer = Transfer { from, to, amount, reference: 0, linked: index < link.len() };
-            call.push_transfer(transfer, reference.clone());
+            call.push_operation(Operation::from_debit(transfer, grant_id), reference.clone());
+        }
+        if dry_run {
+            return print_prediction(&session, &signer, call, timeout).await;
         }
         submission.submit_call(&session, &signer, call).await
     }
@@ -343,6 +362,25 @@ impl SubmissionArguments {
     }
 }
 
+/// Fails unless every transfer of `call` would apply.
+async fn print_prediction(
+    session: &Session,
+    signer: &RequestSigner,
+    call: Call,
+    timeout: Duration,
+) -> anyhow::Result<()> {
+    session.refresh_epochs();
+    let operations = signer.check_operations(call.operations).with_input_context("cannot sign")?;
+    let predict =
+        session.client.predict_transfers(signer.member(), &operations, Height(0), timeout);
+    let Prediction { height, transfers } = predict.await?;
+    let would_apply = transfers.iter().all(|transfer| transfer.outcome == Outcome::Applied);
+    let describe = |it: &PredictedTransfer| json!({ "status": it.outcome.as_str(), "shortfall": it.shortfall });
+    let results: Value = transfers.iter().map(describe).collect();
+    print_json(&json!({ "height": height, "would_apply": would_apply, "results": results }))?;
+    would_apply.then_some(()).ok_or_else(|| anyhow!("the ledger would reject the request"))
+}
+
 /// A key names a payment only for one member of one ledger.
 fn is_receipt_of_member(bytes: &[u8], session: &Session, member: MemberIndex) -> bool {
     let root = session.client.committee().genesis_root();
@@ -383,6 +421,7 @@ fn describe_result(
     result["saved_earlier"] = is_saved_earlier.into();
     match saved.outcomes[..] {
         [Outcome::Opened(account)] => result["account"] = account.0.into(),
+        [Outcome::Granted(id) | Outcome::Ended(id)] => result["grant_id"] = json!(id),
         [_] => {}
         _ => {
             result["outcomes"] =
@@ -406,24 +445,12 @@ fn describe_result(
     Some(format!("the ledger rejected the request: {status}: {reason}"))
 }
 
-/// `None` unless the grant rules denied the creation or end of a grant.
-fn explain_denial(outcome: Outcome) -> Option<String> {
-    let Outcome::Denied(denial) = outcome else { return None };
-    Some(match denial {
-        Denial::NoGrant => "the member has no live grant with this id".to_owned(),
-        Denial::AccountLocked => "only its grantee can end a locked grant".to_owned(),
-        Denial::GrantExists => {
-            "the account has a grant to another member, or one that this would shorten or unlock"
-                .to_owned()
-        }
-        Denial::GrantLimitExceeded => format!("the member has {MAX_MEMBER_GRANTS} live grants"),
-        Denial::InvalidExpiry => "the expiry has passed, or is more than 400 days ahead".to_owned(),
-    })
-}
-
-fn parse_link(text: &str) -> anyhow::Result<(AccountId, AccountId, Amount)> {
+fn parse_link(text: &str) -> anyhow::Result<Leg> {
     match text.split(':').collect::<Vec<_>>()[..] {
-        [from, to, amount] => Ok((from.parse()?, to.parse()?, amount.parse()?)),
-        _ => bail!("expected FROM:TO:AMOUNT"),
+        [from, to, amount, ref grant_id @ ..] if grant_id.len() <= 1 => {
+            let grant_id = grant_id.first().map(|id| id.parse()).transpose()?;
+            Ok((from.parse()?, to.parse()?, amount.parse()?, grant_id))
+        }
+        _ => bail!("expected FROM:TO:AMOUNT, or FROM:TO:AMOUNT:GRANT_ID"),
     }
 }

@@ -2,6 +2,7 @@
 
 use super::{Fixtures, open_storage};
 use crate::epochs::apply_change;
+use crate::epochs::grants::{expect_debit, give_grant};
 use crate::harness::lock_machine;
 
 #[test]
@@ -21,6 +22,9 @@ fn ledger_of_each_format_passes_the_seal_and_its_old_files_still_verify() {
         let transfer = "transfer --cluster net --from 0 --to 4 --amount 7 --timeout 300";
         assert!(workspace.expect_json(0, transfer)["height"].as_u64() > seal_height);
         assert_eq!(workspace.expect_json(0, "change members --cluster net")["rules_version"], 2);
+        let lock = give_grant(workspace, 1, true);
+        expect_debit(workspace, 1, None, "account_locked");
+        expect_debit(workspace, 1, Some(&lock), "applied");
         fixtures.repeat_commands("offline");
     }
 }

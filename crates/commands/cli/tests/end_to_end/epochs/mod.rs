@@ -5,6 +5,7 @@ mod archive_directory;
 mod circuit;
 mod disaster;
 mod faults;
+pub mod grants;
 mod key_files;
 mod keys;
 pub mod members;

@@ -17,20 +17,20 @@ use super::{
 };
 use crate::harness::{Devnet, Workspace, lock_machine};
 
-const CONSENT: &str = "--discard-through 1000";
+pub(super) const CONSENT: &str = "--discard-through 1000";
 
 fn list_members(workspace: &Workspace) -> Value {
     workspace.expect_json(0, "change members --cluster net")["members"].take()
 }
 
 /// Every validator restores the backup, and the shared profile loses its caches.
-fn lose_later_heights(workspace: &Workspace, devnet: &Devnet) {
+pub(super) fn lose_later_heights(workspace: &Workspace, devnet: &Devnet) {
     halt_ledger(workspace, devnet, submit_transfer(workspace, 0, ""), &[0, 1, 2, 3]);
     list_profile_caches(workspace, devnet).iter().for_each(|path| _ = fs::remove_file(path));
 }
 
 /// `member` refuses the restart from validator 0, which then proposes one with that member's changes.
-fn propose_with_changes_of(workspace: &Workspace, member: usize) {
+pub(super) fn propose_with_changes_of(workspace: &Workspace, member: usize) {
     propose_restart(workspace, 0);
     let approval = format!("{} {CONSENT}", format_approval(member));
     workspace.expect_error(2, &approval, "Send restart.key-changes to the proposer");

@@ -4,6 +4,7 @@ mod access;
 mod bodies;
 mod deadlines;
 mod exactly_once;
+mod grants;
 mod heights;
 pub mod held_request;
 mod month_end;

@@ -15,7 +15,7 @@ pub fn add_token(workspace: &Workspace, arguments: &str) -> String {
     result["token"].as_str().unwrap().to_owned()
 }
 
-fn get_status(response: &Value) -> &str {
+pub fn get_status(response: &Value) -> &str {
     response["code"].as_str().or(response["results"][0]["status"].as_str()).unwrap()
 }
 

@@ -17,6 +17,8 @@ use super::{
 };
 use crate::compatibility::SUBMIT;
 use crate::compatibility::create::{WARNING, save_fixtures};
+use crate::epochs::apply_change;
+use crate::epochs::grants::{expect_debit, give_grant};
 use crate::harness::{Process, Workspace, find_free_ports, lock_machine, wait_until};
 
 /// Slow provers and a long pipeline leave several heights unfinalized at any time.
@@ -92,6 +94,27 @@ fn ledgers_of_an_earlier_release_survive_kills_and_upgrades_in_random_order() {
         );
         println!("seed {seed}: passed with {} transfers", transfers.len());
     }
+}
+
+/// The earlier release must run circuit 2.
+#[test]
+#[ignore = "needs the binary of an earlier release"]
+fn ledger_that_is_upgraded_under_load_passes_the_seal_and_uses_a_grant() {
+    let _machine = lock_machine();
+    let (mut run, mut stored) = (Run::start(0), StoredStates::default());
+    wait_for_height(&run.workspace, 1);
+    run.kill_validators(100);
+    for index in 0..VALIDATOR_COUNT {
+        stored.read_validator(&run.workspace, index);
+        run.validators[index] = start_validator(&run.workspace, index);
+    }
+    apply_change(&run.workspace, "--rules-version 2");
+    let lock = give_grant(&run.workspace, 1, true);
+    expect_debit(&run.workspace, 1, None, "account_locked");
+    expect_debit(&run.workspace, 1, Some(&lock), "applied");
+    run.bench.wait_for_exit();
+    audit_ledger(&run.workspace);
+    check_ledger(&run.workspace, run.validators, &stored, Stage::Committed);
 }
 
 #[test]

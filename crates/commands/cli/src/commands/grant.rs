@@ -1,0 +1,205 @@
+//! `grant`: lets another member debit an account, and reads who may debit what.
+
+use std::time::Duration;
+
+use anyhow::Context;
+use serde_json::json;
+use silverbrook_api::{GrantCursor, GrantFields, GrantRecord, GrantRole};
+use silverbrook_client::{ClientError, RequestSigner, Rfc3339Time};
+use silverbrook_types::limits::{MAX_MEMBER_GRANTS, MAX_PAGE_ENTRIES};
+use silverbrook_types::{
+    AccountId, Call, Denial, GrantId, GrantTerms, Height, MemberIndex, Operation, Outcome,
+    Reference,
+};
+
+use super::transfer::SubmissionArguments;
+use crate::arguments::parse_seconds;
+use crate::error::{InputContext, InputError};
+use crate::files::print_json;
+use crate::session::{LedgerArguments, Session};
+
+#[derive(clap::Subcommand)]
+pub enum Arguments {
+    /// Let another member debit an account, up to its whole balance
+    Create {
+        /// An account of the signing member, which with --cluster is its owner by default
+        #[arg(long, value_name = "ID")]
+        account: AccountId,
+        /// The member that may debit it
+        #[arg(long, value_name = "INDEX")]
+        grantee: MemberIndex,
+        #[command(flatten)]
+        terms: TermArguments,
+    },
+    /// Extend a grant or add the lock. It keeps its id
+    Renew {
+        #[arg(long, value_name = "HEX")]
+        grant_id: GrantId,
+        #[command(flatten)]
+        terms: TermArguments,
+    },
+    /// End a grant as its grantee, or as the owner of an unlocked one
+    End {
+        #[command(flatten)]
+        ledger: LedgerArguments,
+        #[arg(long, value_name = "HEX")]
+        grant_id: GrantId,
+        #[command(flatten)]
+        submission: SubmissionArguments,
+    },
+    /// List a member's live grants with their verified balances
+    List {
+        #[command(flatten)]
+        read: ReadArguments,
+        /// `owner` for the grants that the member has given, `grantee` for those that it has received
+        #[arg(long)]
+        role: GrantRole,
+        /// [default: the profile's own]
+        #[arg(long, value_name = "INDEX")]
+        member: Option<MemberIndex>,
+    },
+    /// Read one live grant with its verified balance
+    Show {
+        #[command(flatten)]
+        read: ReadArguments,
+        #[arg(long, value_name = "HEX")]
+        grant_id: GrantId,
+    },
+}
+
+#[derive(clap::Args)]
+pub struct TermArguments {
+    #[command(flatten)]
+    ledger: LedgerArguments,
+    /// At most 400 days ahead
+    #[arg(long, value_name = "RFC3339")]
+    expires_at: Rfc3339Time,
+    /// Until the grant expires or the grantee ends it, the owner can neither debit the account nor end the grant
+    #[arg(long)]
+    lock: bool,
+    /// Your own identifier, which the feeds of both members show
+    #[arg(long, value_name = "TEXT", default_value = "0")]
+    reference: Reference,
+    #[command(flatten)]
+    submission: SubmissionArguments,
+}
+
+#[derive(clap::Args)]
+pub struct ReadArguments {
+    #[command(flatten)]
+    ledger: LedgerArguments,
+    /// Read a finalized height of at least this
+    #[arg(long, value_name = "H", default_value = "0")]
+    min_height: Height,
+    /// Fail after this long
+    #[arg(long, value_name = "SECONDS", default_value = "60", value_parser = parse_seconds)]
+    timeout: Duration,
+}
+
+impl Arguments {
+    pub async fn run(self) -> anyhow::Result<()> {
+        match self {
+            Self::Create { account, grantee, terms } => {
+                let (session, SubmissionArguments { member, timeout, .. }) =
+                    (terms.ledger.open_session()?, &terms.submission);
+                let signer = session.load_debit_signer(*member, account, *timeout).await?;
+                terms.submit_grant(&session, &signer, account, grantee).await
+            }
+            Self::Renew { grant_id, mut terms } => {
+                let (session, SubmissionArguments { member, timeout, .. }) =
+                    (terms.ledger.open_session()?, &terms.submission);
+                let read = read_grant(&session, grant_id, Height(0), *timeout);
+                let GrantFields { owner, account, grantee, is_locked, .. } = read.await?.grant;
+                let member = member.or(terms.ledger.cluster.as_ref().map(|_| owner));
+                let signer = session.wait_for_signer(member, *timeout)?;
+                terms.lock |= is_locked;
+                terms.submit_grant(&session, &signer, account, grantee).await
+            }
+            Self::End { ledger, grant_id, submission } => {
+                let session = ledger.open_session()?;
+                let signer = session.wait_for_signer(submission.member, submission.timeout)?;
+                let call =
+                    Call { operations: vec![Operation::EndGrant(grant_id)], ..Call::default() };
+                submission.submit_call(&session, &signer, call).await
+            }
+            Self::List { read: ReadArguments { ledger, min_height, timeout }, role, member } => {
+                let session = ledger.open_session()?;
+                let party = (session.resolve_member(member)?, role);
+                let (mut grants, mut cursor) = (Vec::new(), GrantCursor::default());
+                loop {
+                    let read = session.client.list_grants(
+                        party,
+                        cursor,
+                        MAX_PAGE_ENTRIES,
+                        min_height,
+                        timeout,
+                    );
+                    let page = read.await?;
+                    grants.extend(page.grants);
+                    match page.next_cursor {
+                        Some(next_cursor) => cursor = next_cursor,
+                        None => {
+                            return print_json(&json!({ "height": page.height, "grants": grants }));
+                        }
+                    }
+                }
+            }
+            Self::Show { read: ReadArguments { ledger, min_height, timeout }, grant_id } => {
+                print_json(
+                    &read_grant(&ledger.open_session()?, grant_id, min_height, timeout).await?,
+                )
+            }
+        }
+    }
+}
+
+impl TermArguments {
+    async fn submit_grant(
+        &self,
+        session: &Session,
+        signer: &RequestSigner,
+        account: AccountId,
+        grantee: MemberIndex,
+    ) -> anyhow::Result<()> {
+        let (expiry_ms, is_locked) = (self.expires_at.to_unix_ms(), self.lock);
+        let terms = GrantTerms { account, grantee, expiry_ms, is_locked };
+        let mut call = Call::default();
+        call.push_operation(Operation::CreateGrant { terms, reference: 0 }, self.reference.clone());
+        session.refresh_epochs();
+        signer.check_rules(&call).with_input_context("cannot sign")?;
+        match session
+            .client
+            .check_grant_parties(signer.member(), terms, self.submission.timeout)
+            .await
+        {
+            Err(ClientError::Refused(problem)) => Err(InputError(problem.detail).into()),
+            Err(error) => Err(error.into()),
+            Ok(()) => self.submission.submit_call(session, signer, call).await,
+        }
+    }
+}
+
+pub async fn read_grant(
+    session: &Session,
+    grant_id: GrantId,
+    min_height: Height,
+    timeout: Duration,
+) -> anyhow::Result<GrantRecord> {
+    let record = session.client.get_grant(grant_id, min_height, timeout).await?;
+    record.with_context(|| format!("grant {grant_id} is unknown, ended or expired"))
+}
+
+/// `None` unless the grant rules denied the creation or end of a grant.
+pub fn explain_denial(outcome: Outcome) -> Option<String> {
+    let Outcome::Denied(denial) = outcome else { return None };
+    Some(match denial {
+        Denial::NoGrant => "the member has no live grant with this id".to_owned(),
+        Denial::AccountLocked => "only its grantee can end a locked grant".to_owned(),
+        Denial::GrantExists => {
+            "the account has a grant to another member, or one that this would shorten or unlock"
+                .to_owned()
+        }
+        Denial::GrantLimitExceeded => format!("the member has {MAX_MEMBER_GRANTS} live grants"),
+        Denial::InvalidExpiry => "the expiry has passed, or is more than 400 days ahead".to_owned(),
+    })
+}

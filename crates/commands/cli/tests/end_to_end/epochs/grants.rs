@@ -1,0 +1,183 @@
+//! Grants through the commands, and across seals, crashes, state syncs, restores and restarts.
+
+use jiff::{SignedDuration, Timestamp};
+use serde_json::{Value, json};
+
+use super::restart::{delete_data_directories, format_config_path, wait_for_height};
+use super::restart_evidence::{complete_restart, start_with_backup};
+use super::restart_key_changes::{CONSENT, lose_later_heights, propose_with_changes_of};
+use super::{CLUSTER, apply_change, audit_ledger, rotate_key, submit_transfer, wait_until_voting};
+use crate::harness::{Workspace, lock_machine};
+use crate::storage::pruning::start_devnet_with_snapshots;
+
+fn format_expiry(days: i64) -> String {
+    format!("--expires-at {}", Timestamp::now() + SignedDuration::from_hours(24 * days))
+}
+
+/// A grant to member 0.
+pub fn give_grant(workspace: &Workspace, account: u32, is_locked: bool) -> String {
+    let terms = format!("{}{}", format_expiry(30), if is_locked { " --lock" } else { "" });
+    let create = format!("grant create {CLUSTER} --account {account} --grantee 0 {terms}");
+    workspace.expect_json(0, &create)["grant_id"].as_str().unwrap().to_owned()
+}
+
+/// Debits `account`, by member 0 under `grant_id` or else by its owner.
+#[track_caller]
+pub fn expect_debit(workspace: &Workspace, account: u32, grant_id: Option<&str>, expected: &str) {
+    let grant = grant_id.map(|id| format!(" --member 0 --grant-id {id}")).unwrap_or_default();
+    let transfer =
+        format!("--from {account} --to 4 --amount 1 --reference {}", rand::random::<u64>());
+    let code = i32::from(expected != "applied");
+    assert_eq!(
+        workspace.expect_json(code, &format!("transfer {CLUSTER} {transfer}{grant}"))["status"],
+        expected
+    );
+}
+
+#[track_caller]
+fn expect_lock(workspace: &Workspace, account: u32, grant_id: &str) {
+    expect_debit(workspace, account, None, "account_locked");
+    expect_debit(workspace, account, Some(grant_id), "applied");
+}
+
+fn list_granted_accounts(workspace: &Workspace) -> Value {
+    let list = workspace.expect_json(0, &format!("grant list {CLUSTER} --member 0 --role grantee"));
+    list["grants"].as_array().unwrap().iter().map(|grant| grant["account"].clone()).collect()
+}
+
+#[test]
+fn commands_create_renew_use_and_end_a_grant() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let _devnet = workspace.start_devnet("--accounts 8");
+    let (id, other) = (give_grant(&workspace, 1, false), give_grant(&workspace, 2, false));
+    expect_debit(&workspace, 1, None, "applied");
+    let renew = |arguments: String| format!("grant renew {CLUSTER} --grant-id {id} {arguments}");
+    assert_eq!(
+        workspace.expect_json(0, &renew(format!("{} --lock", format_expiry(31))))["grant_id"],
+        id
+    );
+    assert_eq!(workspace.expect_json(0, &renew(format_expiry(32)))["grant_id"], id);
+    assert_eq!(workspace.expect_json(1, &renew(format_expiry(1)))["status"], "grant_exists");
+    let create = format!("grant create {CLUSTER} --member 1 {}", format_expiry(1));
+    workspace.expect_error(2, &format!("{create} --account 2 --grantee 0"), "belongs to member 2");
+    workspace.expect_error(
+        2,
+        &format!("{create} --account 5 --grantee 1"),
+        "another member's index",
+    );
+
+    let settle = |amount: u64| {
+        let legs = format!("--link 2:0:{amount}:{other} --link 0:3:7");
+        format!("transfer {CLUSTER} --from 1 --to 0 --amount {amount} --grant-id {id} {legs}")
+    };
+    let prediction = workspace.expect_json(1, &format!("{} --dry-run", settle(1_000_000_005)));
+    assert_eq!([0, 1].map(|index| &prediction["results"][index]["shortfall"]), ["6", "5"]);
+    workspace.expect_json(0, &settle(9));
+    let grant = workspace.expect_json(0, &format!("grant show {CLUSTER} --grant-id {id}"));
+    assert_eq!(json!([grant["balance"], grant["is_locked"]]), json!(["999999990", true]));
+
+    let end = format!("grant end {CLUSTER} --grant-id {id} --member");
+    assert_eq!(workspace.expect_json(1, &format!("{end} 1"))["status"], "account_locked");
+    workspace.expect_json(0, &format!("{end} 0"));
+    workspace.expect_error(
+        1,
+        &format!("grant show {CLUSTER} --grant-id {id}"),
+        "unknown, ended or expired",
+    );
+    assert_eq!(list_granted_accounts(&workspace), json!([2]));
+    assert_ne!(give_grant(&workspace, 1, false), id);
+    expect_debit(&workspace, 1, Some(&id), "no_grant");
+}
+
+#[test]
+fn revocation_and_freezing_end_mandates_and_only_a_quorum_ends_a_lock() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let devnet = workspace.start_devnet("--accounts 8");
+    let mandates = [1, 2, 3].map(|account| give_grant(&workspace, account, false));
+    let locks = [5, 6].map(|account| give_grant(&workspace, account, true));
+    let revocation = workspace.run_command(&format!("revoke-key {CLUSTER} --member 1"));
+    assert!(
+        revocation.stderr.contains(&format!("--end-grant {}", locks[0])),
+        "{}",
+        revocation.stderr
+    );
+    apply_change(&workspace, "--freeze 2");
+    let rotation =
+        workspace.run_command(&format!("rotate-key {CLUSTER} --member 3 --key transfer"));
+    assert!(
+        rotation.stderr.contains(&format!("--grant-id {}", mandates[2])),
+        "{}",
+        rotation.stderr
+    );
+    rotate_key(&workspace, 1, "transfer");
+    apply_change(&workspace, "--unfreeze 2");
+
+    for (account, expected) in [(1, "no_grant"), (2, "no_grant"), (3, "applied")] {
+        expect_debit(&workspace, account, Some(&mandates[account as usize - 1]), expected);
+    }
+    expect_lock(&workspace, 5, &locks[0]);
+    apply_change(&workspace, &format!("--end-grant {}", locks[0]));
+    expect_debit(&workspace, 5, None, "applied");
+    expect_lock(&workspace, 6, &locks[1]);
+    audit_ledger(&workspace, &devnet, 0);
+}
+
+#[test]
+fn lock_holds_after_kills_a_state_sync_and_a_restore() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let mut devnet = start_devnet_with_snapshots(&workspace);
+    let lock = give_grant(&workspace, 1, true);
+    let height = (0..4).map(|_| submit_transfer(&workspace, 0, "")).max().unwrap();
+    for index in 0..3 {
+        let export = format!(
+            "export-proof --url {} --output bundle-{index}",
+            devnet.get_field(index, "api_url")
+        );
+        workspace.expect_json(0, &format!("{export} --min-height {height} --timeout 300"));
+    }
+    devnet.kill_validators(&[0, 1, 2, 3]);
+    let config = format!("--config {}", format_config_path(2));
+    for index in 0..3 {
+        std::fs::remove_dir_all(format!("{}/proofs", devnet.get_field(index, "data_dir"))).unwrap();
+    }
+    delete_data_directories(&devnet, &[3]);
+    let start_validator = |index| devnet.start_validator(&workspace, index, &[]);
+    let [_first, second, third, wiped] = [0, 1, 2, 3].map(start_validator);
+    wait_for_height(&workspace, 3, submit_transfer(&workspace, 0, ""));
+    wait_until_voting(&workspace, devnet.get_field(3, "api_url"));
+    assert!(wiped.read_log().contains("state sync finished"), "{}", wiped.read_log());
+
+    // Each quorum now needs the validator that has synced, and then also the restored one.
+    workspace.expect_json(0, &format!("backup create {config} --output copy"));
+    drop(third);
+    expect_lock(&workspace, 1, &lock);
+    delete_data_directories(&devnet, &[2]);
+    workspace.expect_json(0, &format!("backup restore {config} --backup copy"));
+    devnet.restart_validator(&workspace, 2);
+    submit_transfer(&workspace, 0, "");
+    wait_until_voting(&workspace, devnet.get_field(2, "api_url"));
+    drop(second);
+    expect_lock(&workspace, 1, &lock);
+    assert_eq!(list_granted_accounts(&workspace), json!([1]));
+}
+
+#[test]
+fn restart_keeps_a_lock_and_ends_the_mandate_of_a_key_that_a_discarded_seal_revoked() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let (mut devnet, _) = start_with_backup(&workspace);
+    let (mandate, lock) = (give_grant(&workspace, 2, false), give_grant(&workspace, 6, true));
+    wait_for_height(&workspace, 0, submit_transfer(&workspace, 0, ""));
+    workspace.expect_json(
+        0,
+        &format!("backup create --config {} --output old-backup", format_config_path(0)),
+    );
+    workspace.expect_json(0, &format!("revoke-key {CLUSTER} --member 2"));
+    lose_later_heights(&workspace, &devnet);
+    propose_with_changes_of(&workspace, 2);
+    complete_restart(&workspace, &mut devnet, CONSENT);
+
+    rotate_key(&workspace, 2, "transfer");
+    expect_debit(&workspace, 2, Some(&mandate), "no_grant");
+    expect_lock(&workspace, 6, &lock);
+    audit_ledger(&workspace, &devnet, 0);
+}

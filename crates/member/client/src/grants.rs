@@ -1,0 +1,151 @@
+//! Verified reads of grants, each with its account at the same height.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use silverbrook_api::{
+    ErrorCode, GrantCursor, GrantPage, GrantQuery, GrantRecord, GrantRole, MAX_PROVED_GRANTS_BYTES,
+    Problem, ProvedGrants, paths,
+};
+use silverbrook_state::AccountProof;
+use silverbrook_types::limits::MAX_PAGE_ENTRIES;
+use silverbrook_types::{
+    Account, AccountId, FinalityHeader, Grant, GrantCondition, GrantFilter, GrantId, GrantKey,
+    GrantTerms, Height, MemberIndex, encode,
+};
+
+use crate::certificates::SharedCertificate;
+use crate::failover::{MIN_HEDGE_DELAY, Schedule};
+use crate::{Client, ClientError, ProofError, VerifiedAccount, get_unix_time_ms};
+
+/// The answer to a [`GrantQuery`].
+pub(crate) struct VerifiedGrants {
+    pub header: FinalityHeader,
+    pub grants: Vec<Grant>,
+    /// Those of the query that exist.
+    pub accounts: HashMap<AccountId, Account>,
+}
+
+impl Client {
+    /// Returns `None` unless the grant is live, at a finalized height of at least `min_height`.
+    pub async fn get_grant(
+        &self,
+        id: GrantId,
+        min_height: Height,
+        timeout: Duration,
+    ) -> Result<Option<GrantRecord>, ClientError> {
+        let filter =
+            GrantFilter { condition: GrantCondition::Id(id), start: GrantKey::default(), limit: 1 };
+        let read =
+            self.read_grants(GrantQuery { filter, accounts: None }, min_height, timeout).await?;
+        Ok(read.iterate_records(self).next())
+    }
+
+    /// Reads up to `limit` of the live grants in which `member` has `role`. For a grantee, it omits
+    /// the grants on accounts that their owner does not own.
+    pub async fn list_grants(
+        &self,
+        (member, role): (MemberIndex, GrantRole),
+        GrantCursor(start): GrantCursor,
+        limit: usize,
+        min_height: Height,
+        timeout: Duration,
+    ) -> Result<GrantPage, ClientError> {
+        let condition = match role {
+            GrantRole::Owner => GrantCondition::Owner(member),
+            GrantRole::Grantee => GrantCondition::Grantee(member),
+        };
+        let limit = limit.clamp(1, MAX_PAGE_ENTRIES);
+        let filter = GrantFilter { condition, start, limit: limit + 1 };
+        let mut read =
+            self.read_grants(GrantQuery { filter, accounts: None }, min_height, timeout).await?;
+        let next_cursor = read.grants.get(limit).map(|grant| GrantCursor(grant.get_key()));
+        read.grants.truncate(limit);
+        let records = read.iterate_records(self);
+        let grants = records.filter(|record| record.is_visible_to(member)).collect();
+        Ok(GrantPage { height: read.header.height, grants, next_cursor })
+    }
+
+    /// Fails if a grant of `owner` with `terms` would debit nothing. The ledger accepts a grant on any
+    /// account, because validators vote before they know its owner.
+    pub async fn check_grant_parties(
+        &self,
+        owner: MemberIndex,
+        GrantTerms { account, grantee, .. }: GrantTerms,
+        timeout: Duration,
+    ) -> Result<(), ClientError> {
+        let actual = self.get_account(account, Height(0), timeout).await?.account();
+        let member_count = self.epochs().get_latest().members.member_count();
+        let detail = match actual.map(|account| account.owner) {
+            None => format!("account {account} does not exist"),
+            Some(actual) if actual != owner => {
+                format!("account {account} belongs to member {actual}, expected member {owner}")
+            }
+            _ if grantee == owner || grantee.as_usize() >= member_count => {
+                format!(
+                    "grantee is {grantee}, expected another member's index below {member_count}"
+                )
+            }
+            _ => return Ok(()),
+        };
+        Err(ClientError::Refused(Problem::new(ErrorCode::InvalidRequest, detail)))
+    }
+
+    pub(crate) async fn read_grants(
+        &self,
+        query: GrantQuery,
+        min_height: Height,
+        timeout: Duration,
+    ) -> Result<VerifiedGrants, ClientError> {
+        let (body, query) = (encode(&query).into(), Arc::new(query));
+        // Thousands of Merkle paths take tens of milliseconds.
+        let verify = move |proved, certificate| {
+            let query = query.clone();
+            let task = tokio::task::spawn_blocking(move || {
+                VerifiedGrants::new(&query, proved, certificate)
+            });
+            async { task.await.map_err(|error| ProofError::Malformed(error.to_string()))? }
+        };
+        let (request, schedule) =
+            ((paths::GRANT_PROOF, Some(body)), Schedule::new(timeout, MIN_HEDGE_DELAY));
+        self.read_certified(request, min_height, |_| MAX_PROVED_GRANTS_BYTES, schedule, verify)
+            .await
+    }
+
+    /// The least timestamp that a batch after `header` has if it is ordered now.
+    pub(crate) fn estimate_next_timestamp_ms(&self, header: &FinalityHeader) -> u64 {
+        let now_ms = self.epochs().get_clock().to_timestamp_ms(get_unix_time_ms());
+        now_ms.max(header.timestamp_ms.saturating_add(1))
+    }
+}
+
+impl VerifiedGrants {
+    fn new(
+        query: &GrantQuery,
+        proved: ProvedGrants<AccountProof>,
+        certificate: SharedCertificate,
+    ) -> Result<Self, ProofError> {
+        let header = certificate.statement;
+        let grants = proved.grants.verify(&query.filter, &header)?;
+        let (mut accounts, mut proofs) = (HashMap::new(), proved.accounts.into_iter());
+        for id in query.list_accounts(&grants) {
+            let proof = proofs.next().ok_or(ProofError::AccountPath(id, header.height))?;
+            let account = VerifiedAccount::new(id, proof, certificate.clone())?.account();
+            accounts.extend(account.map(|account| (id, account)));
+        }
+        Ok(Self { header, grants, accounts })
+    }
+
+    /// The table of an idle ledger keeps the grants that have expired since its last batch.
+    fn iterate_records(&self, client: &Client) -> impl Iterator<Item = GrantRecord> {
+        let timestamp_ms = client.estimate_next_timestamp_ms(&self.header);
+        let live = self.grants.iter().filter(move |grant| grant.terms.expiry_ms > timestamp_ms);
+        live.map(|&grant| {
+            let account = self.accounts.get(&grant.terms.account);
+            let owned = account.filter(|account| account.owner == grant.id.get_owner());
+            let balance = owned.map(|account| account.balance);
+            GrantRecord { grant: grant.into(), balance, height: self.header.height }
+        })
+    }
+}

@@ -1,0 +1,169 @@
+//! Routes that create, end and read grants.
+
+use std::sync::Arc;
+
+use axum::extract::State;
+use axum::extract::rejection::JsonRejection;
+use axum::{Extension, Json};
+use serde::{Deserialize, Serialize};
+use silverbrook_api::server::{Path, ProblemResponse, Query};
+use silverbrook_api::{
+    DEFAULT_PAGE_ENTRIES, ErrorCode, GrantCursor, GrantPage, GrantRecord, GrantRole, Problem,
+    WaitQuery, convert_wait,
+};
+use silverbrook_client::{Rfc3339Time, get_unix_time_ms};
+use silverbrook_types::{
+    AccountId, Call, GrantId, GrantTerms, Height, MemberIndex, Operation, Reference,
+};
+use utoipa::{IntoParams, ToSchema};
+
+use crate::GatewayError;
+use crate::bodies::{EmptyBody, SavedSubmission, deserialize_reference};
+use crate::call_log::CallEvent;
+use crate::height_floor::HeightFloor;
+use crate::reads::{MIN_READ_TIMEOUT, READ_TIMEOUT, describe_client_error};
+use crate::state::{Gateway, GatewayState};
+use crate::tokens::Token;
+use crate::writes::{Caller, KeyHeader, Saved};
+
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct GrantBody {
+    /// An account of this member. Its balance is the only limit on the grantee's debits.
+    #[schema(value_type = u32, format = Int64, maximum = 4294967295_u32)]
+    account: AccountId,
+    /// The index of another member.
+    #[schema(value_type = u16)]
+    grantee: MemberIndex,
+    /// An RFC 3339 time, at most 400 days ahead.
+    #[schema(value_type = String, format = DateTime)]
+    expires_at: Rfc3339Time,
+    /// Until the grant expires or the grantee ends it, this member can neither debit the account nor
+    /// end the grant.
+    is_locked: bool,
+    /// As for a transfer. The feeds of both members repeat it.
+    #[serde(default, deserialize_with = "deserialize_reference")]
+    #[schema(value_type = Option<String>, max_length = 140, nullable = false)]
+    reference: Option<Reference>,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
+pub struct GrantListQuery {
+    /// Whether to list the grants that this member has given, or those that it has received.
+    #[param(inline)]
+    role: GrantRole,
+    /// The `next_cursor` of the previous page.
+    #[param(value_type = Option<String>)]
+    cursor: Option<GrantCursor>,
+    /// Grants in the page. Default 100, at most 1,000.
+    limit: Option<usize>,
+    /// How long to wait for `min_height`. Default 10,000, at most 60,000.
+    wait_ms: Option<u64>,
+}
+
+/// Create or renew a grant
+///
+/// It lets another member debit one account. A second grant on the account to the same grantee keeps
+/// the id, and may extend the expiry or add the lock. Retry it as you would a transfer.
+#[utoipa::path(post, path = "/v1/grants", params(KeyHeader, WaitQuery), request_body = GrantBody,
+    responses((status = OK, description = "Saved", body = SavedSubmission), ProblemResponse))]
+pub async fn create_grant(
+    State(gateway): State<Gateway>,
+    caller: Caller,
+    Query(query): Query<WaitQuery>,
+    body: Result<Json<GrantBody>, JsonRejection>,
+) -> Saved {
+    let Json(body) =
+        body.map_err(|rejection| Problem::new(ErrorCode::Malformed, rejection.body_text()))?;
+    let GrantBody { account, grantee, expires_at, is_locked, .. } = body;
+    let terms = GrantTerms { account, grantee, expiry_ms: expires_at.to_unix_ms(), is_locked };
+    let mut call = Call::default();
+    let reference = body.reference.clone().unwrap_or_default();
+    call.push_operation(Operation::CreateGrant { terms, reference: 0 }, reference);
+    gateway.submitter.check_rules(&call).map_err(GatewayError::from)?;
+    // An owner never changes, so no earlier attempt has passed a check that this one fails.
+    if caller.token.check_call(&call).is_ok() {
+        let check = gateway.client.check_grant_parties(gateway.member, terms, READ_TIMEOUT);
+        check.await.map_err(describe_client_error)?;
+    }
+    caller.log_call(&gateway, CallEvent::CreateGrant(&body))?;
+    caller.submit_call(&gateway, call, None, query).await
+}
+
+/// End a grant
+///
+/// Its grantee may end it, and its owner unless it is locked. The body is empty, or `{}`.
+#[utoipa::path(post, path = "/v1/grants/{grant_id}/end",
+    params(("grant_id" = String, Path), KeyHeader, WaitQuery),
+    responses((status = OK, description = "Saved", body = SavedSubmission), ProblemResponse))]
+pub async fn end_grant(
+    State(gateway): State<Gateway>,
+    caller: Caller,
+    Path(grant_id): Path<GrantId>,
+    Query(query): Query<WaitQuery>,
+    _: EmptyBody,
+) -> Saved {
+    caller.log_call(&gateway, CallEvent::EndGrant { grant_id })?;
+    let call = Call { operations: vec![Operation::EndGrant(grant_id)], ..Call::default() };
+    caller.submit_call(&gateway, call, None, query).await
+}
+
+/// List the member's live grants, with the verified balances of their accounts
+#[utoipa::path(get, path = "/v1/grants", params(GrantListQuery),
+    responses((status = OK, description = "The page", body = GrantPage), ProblemResponse))]
+pub async fn list_grants(
+    State(gateway): State<Gateway>,
+    Extension(token): Extension<Arc<Token>>,
+    Extension(floor): Extension<HeightFloor>,
+    Query(query): Query<GrantListQuery>,
+) -> Result<Json<GrantPage>, Problem> {
+    floor.confirm_latest_height(&gateway).await?;
+    let read = gateway.client.list_grants(
+        (gateway.member, query.role),
+        query.cursor.unwrap_or_default(),
+        query.limit.unwrap_or(DEFAULT_PAGE_ENTRIES),
+        Height(0),
+        convert_wait(query.wait_ms).max(MIN_READ_TIMEOUT),
+    );
+    let mut page = read.await.map_err(describe_client_error)?;
+    page.grants.retain(|record| token.has_account(record.grant.account));
+    Ok(Json(page))
+}
+
+/// Read a live grant of which the member is the owner or the grantee, with its account's verified balance
+#[utoipa::path(get, path = "/v1/grants/{grant_id}", params(("grant_id" = String, Path), WaitQuery),
+    responses((status = OK, description = "The grant", body = GrantRecord), ProblemResponse))]
+pub async fn get_grant(
+    State(gateway): State<Gateway>,
+    Extension(token): Extension<Arc<Token>>,
+    Extension(floor): Extension<HeightFloor>,
+    Path(grant_id): Path<GrantId>,
+    Query(query): Query<WaitQuery>,
+) -> Result<Json<GrantRecord>, Problem> {
+    floor.confirm_latest_height(&gateway).await?;
+    let timeout = convert_wait(query.wait_ms).max(MIN_READ_TIMEOUT);
+    let read = gateway.client.get_grant(grant_id, Height(0), timeout);
+    let record = read.await.map_err(describe_client_error)?.filter(|record| {
+        record.is_visible_to(gateway.member) && token.has_account(record.grant.account)
+    });
+    record.map(Json).ok_or_else(|| {
+        let detail = format!(
+            "grant {grant_id} is unknown, ended or expired, or is not one of this member and token"
+        );
+        Problem::new(ErrorCode::UnknownGrant, detail)
+    })
+}
+
+/// Fails if `call` creates a grant whose expiry no batch would accept now. An earlier attempt may be saved.
+pub fn check_expiries(gateway: &GatewayState, call: &Call) -> Result<(), Problem> {
+    let get_now_ms = || gateway.client.epochs().get_clock().to_timestamp_ms(get_unix_time_ms());
+    let is_invalid = |operation: &Operation| matches!(operation, Operation::CreateGrant { terms, .. } if !terms.has_valid_expiry(get_now_ms()));
+    if call.operations.iter().any(is_invalid) {
+        let detail =
+            "expires_at has passed, or is more than 400 days ahead; this call changed nothing";
+        return Err(Problem::new(ErrorCode::Malformed, detail));
+    }
+    Ok(())
+}
