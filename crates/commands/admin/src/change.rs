@@ -26,7 +26,7 @@ pub enum Arguments {
     /// Generate the keys of a member that joins a running ledger
     Join(JoinArguments),
     /// Write a change that needs a quorum of admin keys
-    Propose(ProposeArguments),
+    Propose(Box<ProposeArguments>),
     /// Say what a change does
     Show(FileArguments),
     /// Sign a change with an admin key. It needs no network

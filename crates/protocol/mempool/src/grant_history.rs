@@ -3,45 +3,42 @@
 
 use std::collections::VecDeque;
 
-use silverbrook_types::{BatchId, BatchRef, ChainBatch, ChainEvent, GrantTable, MemberRegistry};
+use silverbrook_types::{ChainBatch, ChainEvent, GrantTable, Height, MemberRegistry};
 
 pub struct GrantHistory {
-    finalized: (BatchRef, GrantTable),
-    unfinalized: VecDeque<(BatchRef, GrantTable)>,
+    finalized: (Height, GrantTable),
+    unfinalized: VecDeque<(Height, GrantTable)>,
 }
 
 impl GrantHistory {
-    /// `table` is that after the last finalized batch, `tip`.
-    pub fn new(tip: BatchRef, table: GrantTable) -> Self {
-        Self { finalized: (tip, table), unfinalized: VecDeque::new() }
+    /// `table` is that after the last finalized `height`.
+    pub fn new(height: Height, table: GrantTable) -> Self {
+        Self { finalized: (height, table), unfinalized: VecDeque::new() }
     }
 
     pub fn handle_chain_event(&mut self, event: &ChainEvent) {
         match event {
             ChainEvent::Validated(validated) => {
                 let table = self.get_last().1.apply_batch(validated.timestamp_ms, &validated.batch);
-                self.unfinalized.push_back((validated.get_ref(), table));
+                self.unfinalized.push_back((validated.height, table));
             }
             ChainEvent::Reverted(height) => {
-                self.unfinalized.retain(|(batch, _)| batch.height <= *height)
+                self.unfinalized.retain(|(own_height, _)| own_height <= height)
             }
             ChainEvent::Finalized(finalized) => {
                 let (header, batch) = (finalized.header(), &finalized.batch);
                 self.finalized = self.unfinalized.pop_front().unwrap_or_else(|| {
-                    (
-                        header.get_batch_ref(),
-                        self.finalized.1.apply_batch(header.timestamp_ms, batch),
-                    )
+                    (header.height, self.finalized.1.apply_batch(header.timestamp_ms, batch))
                 });
             }
             ChainEvent::Appended(_) | ChainEvent::Rejected(_) | ChainEvent::Committed(_) => {}
         }
     }
 
-    /// The table after `tip`, if that is the last valid batch.
-    pub fn get_table_after(&self, tip: BatchId) -> Option<&GrantTable> {
-        let (last, table) = self.get_last();
-        (last.id == tip).then_some(table)
+    /// The table after the chain's batch at `height`, if that is the last valid one.
+    pub fn get_table_after(&self, height: Height) -> Option<&GrantTable> {
+        let (last_height, table) = self.get_last();
+        (*last_height == height).then_some(table)
     }
 
     /// Rule O2: whether `appended`, as the next batch of the chain, holds the decisions of the grant rules.
@@ -49,7 +46,7 @@ impl GrantHistory {
         self.get_last().1.has_valid_decisions(members, appended.timestamp_ms, &appended.batch)
     }
 
-    fn get_last(&self) -> &(BatchRef, GrantTable) {
+    fn get_last(&self) -> &(Height, GrantTable) {
         self.unfinalized.back().unwrap_or(&self.finalized)
     }
 }
