@@ -73,7 +73,6 @@ fn stopped_leader_is_detected_within_the_leader_timeout_and_delays_no_request_by
 }
 
 #[test]
-#[ignore = "known failure: p90 is 1.1 s on some seeds, expected under 1 s"]
 fn successor_of_a_stopped_leader_saves_most_requests_within_a_second() {
     (0..scale_count(12)).into_par_iter().for_each(|seed| {
         let scenario = Scenario::new(seed, 16).with_scaled_load();
@@ -121,7 +120,6 @@ fn backlog_of_a_stopped_leader_is_spread_over_the_idle_provers() {
 }
 
 #[test]
-#[ignore = "known failure: 623 ms on seed 9, 1 of 48 seeds"]
 fn backlog_of_a_stopped_leader_has_a_median_under_600_ms_beyond_the_detection_time() {
     (0..scale_count(12)).into_par_iter().for_each(|seed| {
         let mut scenario = Scenario::new(seed, 16).with_peak_load().with_large_machines(16);
