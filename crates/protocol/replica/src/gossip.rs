@@ -38,9 +38,8 @@ pub struct Gossip {
     probe_times_ms: BTreeMap<ValidatorIndex, u64>,
     probe_timer: Throttle,
     timely_reply_ms: u64,
-    /// Rule L6: the timely replies so far, and the last time at which a peer said that it gets such.
-    timely_count: u64,
-    peer_timely_ms: u64,
+    /// Rule L6.
+    probe_results: ProbeResults,
     /// Rule L1: this validator's response delay, the last that each peer has published, and the quorum's.
     response_delay_ms: u32,
     response_delays_ms: BTreeMap<ValidatorIndex, u32>,
@@ -69,8 +68,7 @@ impl Gossip {
             probe_times_ms: BTreeMap::new(),
             probe_timer: Throttle::default(),
             timely_reply_ms: 0,
-            timely_count: 0,
-            peer_timely_ms: 0,
+            probe_results: ProbeResults::default(),
             response_delay_ms: 0,
             response_delays_ms: BTreeMap::new(),
             quorum_delay_ms: 0,
@@ -167,9 +165,8 @@ impl Gossip {
     ) {
         self.profiles.set_profile(from, Some(status.profile));
         self.response_delays_ms.insert(from, status.response_delay_ms);
-        if status.has_timely_probe {
-            self.peer_timely_ms = view.now.monotonic_ms;
-        }
+        self.probe_results.status_count += 1;
+        self.probe_results.late_status_count += u64::from(!status.has_timely_probe);
         match kind {
             StatusKind::Update => return,
             StatusKind::Probe => self.send_status(view, from, StatusKind::Reply, outbox),
@@ -181,7 +178,7 @@ impl Gossip {
                     self.site = self.site.min(status.site);
                 }
                 if view.now.since(probe_ms) <= get_probe_timeout_ms(&view.settings) {
-                    self.timely_count += 1;
+                    self.probe_results.timely_count += 1;
                     self.timely_reply_ms = view.now.monotonic_ms;
                 }
             }
@@ -229,8 +226,7 @@ impl Gossip {
     pub fn get_probe_results(&self, peers: &PeerTable) -> ProbeResults {
         ProbeResults {
             sample_size: peers.usable().as_slice().len().min(MAX_SAMPLE_SIZE) as u64,
-            timely_count: self.timely_count,
-            peer_timely_ms: self.peer_timely_ms,
+            ..self.probe_results
         }
     }
 

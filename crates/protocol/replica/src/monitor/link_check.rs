@@ -1,7 +1,7 @@
 //! A leader's test of its own network link (rule L6).
 //!
 //! Late votes may be a few slow voters' fault. If nearly no peer of a random sample answers in time,
-//! although others hear their peers, the cause is the leader's link.
+//! although nearly all peers get timely answers, the cause is the leader's link.
 
 use silverbrook_types::Time;
 
@@ -13,8 +13,9 @@ pub struct ProbeResults {
     /// The number of peers that one sample has, and of all timely replies since the start.
     pub sample_size: u64,
     pub timely_count: u64,
-    /// The last time at which a peer said that its own probes are timely.
-    pub peer_timely_ms: u64,
+    /// The statuses of peers since the start, and those that said that their own probes are late.
+    pub status_count: u64,
+    pub late_status_count: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -27,7 +28,9 @@ pub enum LinkAction {
 pub struct LinkCheck {
     /// The start of the running test, and the results before it.
     running: Option<(u64, ProbeResults)>,
+    /// The failed tests in a row, and the results before the first.
     failure_count: u32,
+    first: ProbeResults,
 }
 
 impl LinkCheck {
@@ -46,14 +49,19 @@ impl LinkCheck {
             let has_failed = 100 * timely_count < tuning.link_reply_percent * before.sample_size;
             self.failure_count = if has_failed { self.failure_count + 1 } else { 0 };
             self.running = None;
-            if self.failure_count >= tuning.link_failure_count && results.peer_timely_ms > start_ms
-            {
+            let status_count = results.status_count.saturating_sub(self.first.status_count);
+            let late_count = results.late_status_count.saturating_sub(self.first.late_status_count);
+            let are_peers_timely = 100 * late_count < tuning.link_reply_percent * status_count;
+            if self.failure_count >= tuning.link_failure_count && are_peers_timely {
                 return Some(LinkAction::Resign);
             }
         }
         if !is_link_suspected && !(1..tuning.link_failure_count).contains(&self.failure_count) {
             self.failure_count = 0;
             return None;
+        }
+        if self.failure_count == 0 {
+            self.first = results;
         }
         self.running = Some((now.monotonic_ms, results));
         Some(LinkAction::ProbeSample)

@@ -37,7 +37,8 @@ pub struct ReplacementTuning {
     /// L6: a leader resigns once one of its writes has taken this long.
     pub write_percent: u64,
     /// L6: it tests its link while work has been pending for this long, and resigns after this many
-    /// tests in a row in which under this share of the probes had a timely answer.
+    /// tests in a row in which under this share of the probes had a timely answer, and under
+    /// this share of its peers said that theirs had none.
     pub link_check_percent: u64,
     pub link_failure_count: u32,
     pub link_reply_percent: u64,

@@ -226,8 +226,8 @@ fn l1_response_delay_is_the_recent_peak_of_ticks_and_writes() {
 
 #[test]
 fn l6_leader_resigns_only_if_nearly_no_peer_answers_and_the_peers_hear_each_other() {
-    for (reply_count, are_peers_timely, expected_ms) in
-        [(6, true, Some(1030)), (7, true, None), (0, false, None)]
+    for (reply_count, late_percent, expected_ms) in
+        [(6, 0, Some(1030)), (6, 19, Some(1030)), (7, 0, None), (0, 20, None), (0, 100, None)]
     {
         let mut fixture = Fixture::create_idle();
         let start_ms = fixture.now.monotonic_ms;
@@ -235,7 +235,8 @@ fn l6_leader_resigns_only_if_nearly_no_peer_answers_and_the_peers_hear_each_othe
         fixture.monitor.append_batch(fixture.now, Height(1), 0);
         let resigned_ms = (0..300).find_map(|_| {
             fixture.now.monotonic_ms += 10;
-            results.peer_timely_ms = u64::from(are_peers_timely) * fixture.now.monotonic_ms;
+            results.status_count += 100;
+            results.late_status_count += late_percent;
             fixture.monitor.check_leader(fixture.now, &SETTINGS, &fixture.observation);
             let action = fixture.monitor.check_link(fixture.now, &SETTINGS, results)?;
             results.timely_count += reply_count;

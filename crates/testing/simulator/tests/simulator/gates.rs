@@ -269,7 +269,6 @@ fn load_on_circuit_1_is_stable_five_seconds_after_a_burst_of_two_seconds() {
 }
 
 #[test]
-#[ignore = "known failure: 1 of 6 seeds replaces the honest leader"]
 fn honest_leader_keeps_its_term_through_two_seconds_of_packet_loss() {
     check_runs(&[Trigger::Loss], scale_count(6), |trigger, seed| {
         let result = run_trigger(Circuit::V2, trigger, seed);
