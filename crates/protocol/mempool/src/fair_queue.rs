@@ -1,12 +1,18 @@
-//! Self-clocked fair queueing: each flow gets an equal share of the cost, and keeps its order.
+//! Weighted fair queueing: each flow gets an equal share of the cost, and keeps its order.
+//!
+//! Items are served by the virtual time at which they would finish if all flows were served at once.
 
-use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
 
 pub struct FairQueue<Flow, Item> {
-    items: BTreeMap<Position, (Flow, Item)>,
-    /// For each flow with queued items: their count, and the finish tag of its last one.
+    /// Each with its start tag.
+    items: BTreeMap<Position, (Flow, u64, Item)>,
+    /// For each flow with queued items or a debt: its item count, and the finish tag of its last one.
     flows: BTreeMap<Flow, (usize, u64)>,
-    /// The highest finish tag that has been served.
+    /// The flows without items that were served beyond the virtual time, by that finish tag.
+    debtors: BTreeSet<(u64, Flow)>,
+    /// The cost that each flow has had as its share.
     virtual_time: u64,
     pinned: Option<Position>,
     next_sequence: u64,
@@ -21,8 +27,8 @@ pub struct Position {
 
 impl<Flow, Item> Default for FairQueue<Flow, Item> {
     fn default() -> Self {
-        let (items, flows) = Default::default();
-        Self { items, flows, virtual_time: 0, pinned: None, next_sequence: 0 }
+        let (items, flows, debtors) = Default::default();
+        Self { items, flows, debtors, virtual_time: 0, pinned: None, next_sequence: 0 }
     }
 }
 
@@ -31,10 +37,12 @@ impl<Flow: Copy + Ord, Item> FairQueue<Flow, Item> {
     pub fn push(&mut self, flow: Flow, cost: usize, item: Item) -> Position {
         let (item_count, last_tag) = self.flows.entry(flow).or_default();
         *item_count += 1;
-        *last_tag = self.virtual_time.max(*last_tag) + cost as u64;
+        self.debtors.remove(&(*last_tag, flow));
+        let start_tag = self.virtual_time.max(*last_tag);
+        *last_tag = start_tag + cost as u64;
         let position = Position { finish_tag: *last_tag, sequence: self.next_sequence };
         self.next_sequence += 1;
-        self.items.insert(position, (flow, item));
+        self.items.insert(position, (flow, start_tag, item));
         position
     }
 
@@ -44,7 +52,7 @@ impl<Flow: Copy + Ord, Item> FairQueue<Flow, Item> {
     }
 
     pub fn get(&self, position: Position) -> Option<&Item> {
-        self.items.get(&position).map(|(_, item)| item)
+        self.items.get(&position).map(|(.., item)| item)
     }
 
     pub fn pop(&mut self) -> Option<Item> {
@@ -54,14 +62,28 @@ impl<Flow: Copy + Ord, Item> FairQueue<Flow, Item> {
 
     /// Serves the item at `position`, which must be near the front.
     pub fn remove(&mut self, position: Position) -> Option<Item> {
+        let &(flow, start_tag, _) = self.items.get(&position)?;
+        let share = (position.finish_tag - start_tag).div_ceil(self.flows.len() as u64);
+        // Discarded items have advanced the tags, but not the virtual time.
+        self.virtual_time = start_tag.max(self.virtual_time + share);
         let item = self.discard(position)?;
-        self.virtual_time = self.virtual_time.max(position.finish_tag);
+        // A flow with one item at a time would otherwise pass all others with each.
+        if let Entry::Vacant(entry) = self.flows.entry(flow) {
+            entry.insert((0, position.finish_tag));
+            self.debtors.insert((position.finish_tag, flow));
+        }
+        while let Some(&(finish_tag, debtor)) = self.debtors.first()
+            && (finish_tag <= self.virtual_time || self.items.is_empty())
+        {
+            self.debtors.pop_first();
+            self.flows.remove(&debtor);
+        }
         Some(item)
     }
 
     /// Removes the item at any `position` without serving it, so later items are not queued behind it.
     pub fn discard(&mut self, position: Position) -> Option<Item> {
-        let (flow, item) = self.items.remove(&position)?;
+        let (flow, _, item) = self.items.remove(&position)?;
         let (item_count, _) = self.flows.get_mut(&flow)?;
         *item_count -= 1;
         if *item_count == 0 {
@@ -74,6 +96,6 @@ impl<Flow: Copy + Ord, Item> FairQueue<Flow, Item> {
     pub fn iter(&self) -> impl Iterator<Item = (Position, &Item)> {
         let pinned = self.pinned.and_then(|position| self.items.get_key_value(&position));
         let others = self.items.iter().filter(|&(&position, _)| Some(position) != self.pinned);
-        pinned.into_iter().chain(others).map(|(&position, (_, item))| (position, item))
+        pinned.into_iter().chain(others).map(|(&position, (.., item))| (position, item))
     }
 }

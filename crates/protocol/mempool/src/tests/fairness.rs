@@ -28,3 +28,19 @@ fn r2_flow_keeps_its_order_after_its_last_item_is_discarded() {
     queue.push('a', 10, 3);
     assert_eq!(std::iter::from_fn(|| queue.pop()).collect::<Vec<_>>(), [0, 1, 3]);
 }
+
+#[test]
+fn r2_flow_with_one_item_at_a_time_gets_only_its_share() {
+    let mut queue = FairQueue::default();
+    (0..50).for_each(|_| _ = queue.push('a', 100, 'a'));
+    (0..50).for_each(|_| _ = queue.push('b', 100, 'b'));
+    let mut served_count = 0;
+    queue.push('c', 100, 'c');
+    for _ in 0..60 {
+        if queue.pop() == Some('c') {
+            served_count += 1;
+            queue.push('c', 100, 'c');
+        }
+    }
+    assert_eq!(served_count, 20);
+}

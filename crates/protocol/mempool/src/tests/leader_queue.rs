@@ -82,9 +82,7 @@ fn r2_large_request_that_was_cut_off_leads_the_next_batch() {
     }
 }
 
-// Known failure: equal requests share a finish tag, which is the virtual time once the first is served.
 #[test]
-#[should_panic(expected = "the next batch lacks the light member's request")]
 fn r2_light_member_passes_the_equal_requests_of_heavy_ones() {
     let mut queue = create_queue();
     for (sender, id) in (0..3).zip(0..) {
