@@ -2,8 +2,8 @@
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use silverbrook_types::{
-    AccountId, Amount, FeedTransfer, GrantEvent, GrantId, Height, MemberIndex, Reference,
-    RequestId, Timeline, Transfer,
+    AccountId, Amount, FeedTransfer, GrantEvent, GrantId, Height, MemberIndex, Operation, Outcome,
+    Reference, Request, RequestId, RequestKey, Timeline, Transfer,
 };
 use utoipa::{IntoParams, ToSchema};
 
@@ -157,7 +157,7 @@ pub struct StatementPage {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<u64>)]
     pub pruned_height: Option<Height>,
-    /// Present with `to_date`: whether that day has ended, so that the statement cannot grow.
+    /// Present with `to_date` or `to_time`: whether the period has ended, so that the statement cannot grow.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub is_final: Option<bool>,
 }
@@ -228,10 +228,35 @@ impl TransferFields {
         Self { from, to, amount, reference: reference.to_string(), linked }
     }
 
+    pub fn get_reference(&self) -> Option<&str> {
+        Some(self.reference.as_str()).filter(|&text| text != ABSENT_REFERENCE)
+    }
+
     /// The effect on the balance of `account`, if the transfer applied.
     pub fn compute_change(&self, account: AccountId) -> i128 {
         let sign = i128::from(self.to == account) - i128::from(self.from == account);
         sign * i128::from(self.amount.0)
+    }
+}
+
+impl RequestRecord {
+    /// The request, if it has no calls, and so only numeric references. Only its receipt confirms that.
+    /// `None` if it creates or ends a grant, whose terms the record lacks.
+    pub fn rebuild_request(self, key: RequestKey) -> Option<Request> {
+        let operations = self.operations.into_iter().map(|operation| {
+            let is_opening = operation.opened_account.is_some()
+                || operation.status == Outcome::QuotaExceeded.as_str();
+            let Some(fields) = operation.transfer else {
+                return is_opening.then_some(Operation::OpenAccount);
+            };
+            let TransferFields { from, to, amount, linked, .. } = fields;
+            let reference = fields.reference.parse().ok()?;
+            let transfer = Transfer { from, to, amount, reference, linked };
+            Some(operation.grant_id.map_or(Operation::Transfer(transfer), |grant_id| {
+                Operation::DelegatedTransfer { transfer, grant_id }
+            }))
+        });
+        Some(Request::new(key, self.expiry_ms, operations.collect::<Option<_>>()?))
     }
 }
 

@@ -60,6 +60,7 @@ mod lane;
 mod linger;
 mod liveness;
 mod payments;
+mod position;
 mod prediction;
 mod proof_file;
 mod read;
@@ -77,7 +78,8 @@ pub use client::Client;
 pub use error::{CallError, ClientError, ProofError};
 pub use grouping::{GroupReceiver, MAX_REQUESTS_IN_FLIGHT};
 pub use history::{
-    Day, HistoryReader, LedgerPoint, Period, PeriodError, PeriodHeights, Rfc3339Time, Zone,
+    Day, Direction, FeedFilter, FeedStart, HistoryReader, LedgerPoint, Period, PeriodError,
+    PeriodHeights, Rfc3339Time, Zone,
 };
 pub use keyring::KeySource;
 pub use lane::{LaneReader, VerifiedPage};

@@ -71,7 +71,7 @@ impl RequestSigner {
     ) -> Result<SignedRequest, ClientError> {
         let expiry_ms = self.client.compute_expiry_ms(expiry);
         let signed = match &mut calls[..] {
-            [call] if call.references.is_empty() => {
+            [call] if call.references.is_empty() && call.get_rules_version() == 1 => {
                 let operations = std::mem::take(&mut call.operations);
                 self.sign_checked(Request::new(
                     self.create_request_key(expiry_ms),

@@ -8,10 +8,10 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
-use silverbrook_api::{Certified, Cursor, ErrorCode, RequestStatus, paths};
+use silverbrook_api::{Certified, ErrorCode, RequestStatus, paths};
 use silverbrook_types::{
-    AbsenceStatement, CallLeaf, CallReceipt, Digest, FinalityHeader, MemberIndex, Receipt, Request,
-    Signed, SignedRequest, ValidatorIndex, encode,
+    AbsenceStatement, Digest, FinalityHeader, Receipt, Request, Signed, SignedRequest,
+    ValidatorIndex, encode,
 };
 use tokio::time::{Instant, sleep};
 
@@ -19,8 +19,8 @@ use crate::backlog::BacklogEntry;
 use crate::failover::{Failures, LastError, MIN_HEDGE_DELAY, Schedule, add_jitter};
 use crate::transport::MAX_SMALL_BODY_BYTES;
 use crate::{
-    CallError, Client, ClientError, Completion, ProofError, ProofFile, SavedOperations,
-    VerifiedCall, VerifiedReceipt, get_unix_time_ms,
+    CallError, Client, ClientError, Completion, ProofError, SavedOperations, VerifiedReceipt,
+    get_unix_time_ms,
 };
 
 const MAX_HEDGE_DELAY: Duration = Duration::from_secs(5);
@@ -79,30 +79,6 @@ impl Client {
             failures.check_not_pruned(self)?;
             Err(ClientError::Timeout { timeout, last_error: last_error.lock().clone() })
         })
-    }
-
-    /// Fetches the receipt of the call of `member` that holds the operation at `position`.
-    pub async fn get_call_receipt(
-        &self,
-        member: MemberIndex,
-        position: Cursor,
-        timeout: Duration,
-    ) -> Result<VerifiedCall, ClientError> {
-        let call = move |client: Client, validator| async move {
-            let path = paths::format_call_receipt(member, position);
-            let read = client.get_endpoint(validator).get_borsh(&path, ProofFile::MAX_CLAIM_BYTES);
-            let Certified::<CallReceipt> { certificate, value } = read.await?;
-            let CallLeaf { request, first_index, outcomes, .. } = &value.leaf;
-            let offset = position.index.checked_sub(*first_index);
-            if (request.member, value.height) != (member, position.height)
-                || offset.is_none_or(|offset| offset as usize >= outcomes.len())
-            {
-                return Err(ProofError::OtherRequest.into());
-            }
-            Ok(Some(VerifiedCall::new(value, client.verify_certificate(certificate).await?)?))
-        };
-        let schedule = Schedule::new(timeout, MIN_HEDGE_DELAY);
-        self.call_with_failover(schedule, &LastError::default(), call).await
     }
 
     /// Fetches the receipt of a request that is already saved, without submitting it.

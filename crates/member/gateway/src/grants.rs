@@ -45,6 +45,10 @@ pub struct GrantBody {
     #[serde(default, deserialize_with = "deserialize_reference")]
     #[schema(value_type = Option<String>, max_length = 140, nullable = false)]
     reference: Option<Reference>,
+    /// As for a list of transfers: no batch with a later timestamp executes the call.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>, format = DateTime, nullable = false)]
+    deadline: Option<Rfc3339Time>,
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -89,7 +93,7 @@ pub async fn create_grant(
         check.await.map_err(describe_client_error)?;
     }
     caller.log_call(&gateway, CallEvent::CreateGrant(&body))?;
-    caller.submit_call(&gateway, call, None, query).await
+    caller.submit_call(&gateway, call, body.deadline, query).await
 }
 
 /// End a grant

@@ -9,6 +9,7 @@ mod bodies;
 mod call_log;
 mod compatibility;
 mod data_directory;
+mod feed;
 mod grants;
 mod height_floor;
 mod keys;

@@ -1,5 +1,6 @@
 //! Routes that read balances and history.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use axum::extract::State;
@@ -10,8 +11,8 @@ use jiff::tz::TimeZone;
 use serde::{Deserialize, Serialize};
 use silverbrook_api::server::{Path, ProblemResponse, Query, respond_with_statement};
 use silverbrook_api::{
-    AccountRecord, DEFAULT_PAGE_ENTRIES, Delimiter, ErrorCode, FeedPage, FeedQuery, PageCursor,
-    Problem, StatementFormat, StatementPage, StatementQuery, convert_wait, paths,
+    AccountRecord, DEFAULT_PAGE_ENTRIES, Delimiter, ErrorCode, PageCursor, Problem,
+    StatementFormat, StatementPage, StatementQuery, convert_wait, paths,
 };
 use silverbrook_client::{ClientError, Day, LedgerPoint, Period, Rfc3339Time, Zone};
 use silverbrook_types::limits::MAX_PAGE_ENTRIES;
@@ -22,6 +23,7 @@ use utoipa::{IntoParams, ToSchema};
 use crate::RETRY_AFTER_MS;
 use crate::height_floor::HeightFloor;
 use crate::state::Gateway;
+use crate::tokens::Token;
 
 pub const READ_TIMEOUT: Duration = Duration::from_millis(silverbrook_api::DEFAULT_WAIT_MS);
 /// The least time that a read gets, even if its caller does not want to wait for a height.
@@ -95,10 +97,16 @@ pub struct PeriodQuery {
     /// Last height of the statement. Default: the latest. Required with `cursor`.
     #[param(value_type = Option<u64>)]
     to_height: Option<Height>,
-    /// Without `from_height`: the first day of the statement.
+    /// Without `from_height`: the first instant of the statement.
+    #[param(value_type = Option<String>, format = DateTime)]
+    from_time: Option<Rfc3339Time>,
+    /// Without `to_height`: the first instant after the statement.
+    #[param(value_type = Option<String>, format = DateTime)]
+    to_time: Option<Rfc3339Time>,
+    /// Without `from_height` and `from_time`: the first day of the statement.
     #[param(value_type = Option<String>, format = Date)]
     from_date: Option<Day>,
-    /// Without `to_height`: the last day of the statement.
+    /// Without `to_height` and `to_time`: the last day of the statement.
     #[param(value_type = Option<String>, format = Date)]
     to_date: Option<Day>,
     /// The time zone of the dates, such as `Europe/Berlin`. Required with a date.
@@ -131,6 +139,7 @@ pub async fn get_account(
     State(gateway): State<Gateway>,
     Path(account): Path<AccountId>,
     Extension(floor): Extension<HeightFloor>,
+    Extension(token): Extension<Arc<Token>>,
     Query(query): Query<BalanceQuery>,
 ) -> Result<Json<AccountRecord>, Problem> {
     let timeout = convert_wait(query.wait_ms).max(MIN_READ_TIMEOUT);
@@ -138,17 +147,20 @@ pub async fn get_account(
     let required_height = query.at_height.unwrap_or_default();
     history.require_height(required_height, query.wait_ms).await.map_err(describe_client_error)?;
     let point = parse_point(query.at_height, query.at_time, query.at_date, &query.time_zone)?;
-    if point != LedgerPoint::Latest {
-        let read = gateway.history.read_past_account(account, point);
-        return read.await.map(Json).map_err(describe_client_error);
-    }
-    floor.confirm_latest_height(&gateway).await?;
-    let read = gateway.client.get_account(account, Height(0), timeout);
-    let current = read.await.map_err(describe_client_error)?;
-    current.to_record().map(Json).map_err(describe_client_error)
+    let record = if point == LedgerPoint::Latest {
+        floor.confirm_latest_height(&gateway).await?;
+        let read = gateway.client.get_account(account, Height(0), timeout);
+        read.await.and_then(|current| current.to_record())
+    } else {
+        gateway.history.read_past_account(account, point).await
+    };
+    let record = record.map_err(describe_client_error)?;
+    token.check_owner(record.owner == gateway.member).map(|()| Json(record))
 }
 
 /// List the member's accounts with their verified balances
+///
+/// A token that is limited to accounts gets only those.
 ///
 /// For the next page, pass `height` as `at_height` and `next_cursor` as `cursor`.
 #[utoipa::path(get, path = paths::ACCOUNTS, params(AccountListQuery),
@@ -156,6 +168,7 @@ pub async fn get_account(
 pub async fn list_accounts(
     State(gateway): State<Gateway>,
     Extension(floor): Extension<HeightFloor>,
+    Extension(token): Extension<Arc<Token>>,
     Query(query): Query<AccountListQuery>,
 ) -> Result<Json<AccountPage>, Problem> {
     if query.cursor.is_some() && query.at_height.is_none() {
@@ -179,7 +192,8 @@ pub async fn list_accounts(
         cache => cache.insert((height, read_own_accounts(&gateway, height).await?)),
     };
     let start_index = records.partition_point(|record| Some(record.account) < query.cursor);
-    let mut remaining = records[start_index..].iter().copied();
+    let mut remaining =
+        records[start_index..].iter().copied().filter(|record| token.has_account(record.account));
     let limit = query.limit.unwrap_or(DEFAULT_PAGE_ENTRIES).clamp(1, MAX_PAGE_ENTRIES);
     let accounts = remaining.by_ref().take(limit).collect();
     Ok(Json(AccountPage {
@@ -200,6 +214,7 @@ pub async fn get_statement(
     State(gateway): State<Gateway>,
     Path(account): Path<AccountId>,
     Extension(floor): Extension<HeightFloor>,
+    Extension(token): Extension<Arc<Token>>,
     Query(query): Query<PeriodQuery>,
     version: Version,
 ) -> Result<Response, Problem> {
@@ -209,9 +224,13 @@ pub async fn get_statement(
         StatementQuery { from_height, to_height, cursor, limit, format, delimiter, wait_ms };
     range.check_cursor()?;
     let mut is_final = None;
-    if query.from_date.or(query.to_date).is_some() {
-        let time_zone = require_time_zone(&query.time_zone)?;
-        let period = Period::new((from_height, query.from_date), (None, query.to_date), time_zone);
+    let has_date = query.from_date.or(query.to_date).is_some();
+    if has_date || query.from_time.or(query.to_time).is_some() {
+        let time_zone =
+            if has_date { require_time_zone(&query.time_zone)?.clone() } else { TimeZone::UTC };
+        let from_time = query.from_time.filter(|_| from_height.is_none());
+        let period = Period::new((from_height, query.from_date), (None, query.to_date), &time_zone)
+            .and_then(|period| period.with_times(from_time, query.to_time));
         let period = period.map_err(|error| Problem::new(ErrorCode::Malformed, error))?;
         let find_heights =
             async || gateway.history.find_heights(period).await.map_err(describe_client_error);
@@ -220,7 +239,8 @@ pub async fn get_statement(
             floor.confirm_latest_height(&gateway).await?;
             heights = find_heights().await?;
         }
-        range.from_height = from_height.or(query.from_date.map(|_| heights.first));
+        range.from_height =
+            from_height.or(matches!(period.after, LedgerPoint::Time(_)).then_some(heights.first));
         let last_height = *range.to_height.get_or_insert(heights.last);
         is_final = (period.last != LedgerPoint::Latest)
             .then_some(heights.is_final && last_height == heights.last);
@@ -229,28 +249,16 @@ pub async fn get_statement(
     }
     let epochs = gateway.client.epochs().clone();
     let read_page = move |range| {
-        let history = gateway.history.clone();
+        let (gateway, token) = (gateway.clone(), token.clone());
         async move {
-            let page = history.read_statement(account, range).await;
-            Ok(StatementPage { is_final, ..page.map_err(describe_client_error)? })
+            let page = gateway.history.read_statement(account, range).await;
+            let page = page.map_err(describe_client_error)?;
+            token.check_owner(page.owner == gateway.member)?;
+            Ok(StatementPage { is_final, ..page })
         }
     };
     respond_with_statement(version, range, query.time_zone.map(|zone| zone.0), epochs, read_page)
         .await
-}
-
-/// Read the member's incoming and outgoing transfers, or search them by reference
-#[utoipa::path(get, path = "/v1/feed", params(FeedQuery),
-    responses((status = OK, description = "The page", body = FeedPage), ProblemResponse))]
-pub async fn get_feed(
-    State(gateway): State<Gateway>,
-    Extension(floor): Extension<HeightFloor>,
-    Query(query): Query<FeedQuery>,
-) -> Result<Json<FeedPage>, Problem> {
-    if query.cursor.is_none() && query.to_height.is_none() {
-        floor.confirm_latest_height(&gateway).await?;
-    }
-    gateway.history.read_feed(gateway.member, &query).await.map(Json).map_err(describe_client_error)
 }
 
 pub fn describe_client_error(error: ClientError) -> Problem {

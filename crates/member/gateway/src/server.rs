@@ -30,8 +30,8 @@ use crate::startup::StartupServer;
 use crate::state::{Gateway, GatewayState};
 use crate::tls::{CertificateLoader, TlsFiles};
 use crate::{
-    GatewayError, grants, height_floor, monitoring, open_calls, reads, runs, settlement, stopping,
-    tokens, writes,
+    GatewayError, feed, grants, height_floor, monitoring, open_calls, reads, runs, settlement,
+    stopping, tokens, writes,
 };
 
 const MIN_TOKEN_LENGTH: usize = 32;
@@ -150,7 +150,10 @@ fn build_router(gateway: Gateway) -> Router {
         .routes(routes!(reads::list_accounts))
         .routes(routes!(reads::get_account))
         .routes(routes!(reads::get_statement))
-        .routes(routes!(reads::get_feed))
+        .routes(routes!(feed::get_feed))
+        .routes(routes!(feed::get_transfer))
+        .routes(routes!(feed::get_transfer_receipt))
+        .routes(routes!(feed::list_members))
         .split_for_parts();
     let scheme = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
     document.components.get_or_insert_default().add_security_scheme("token", scheme);

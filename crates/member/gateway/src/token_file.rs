@@ -39,8 +39,11 @@ pub struct Permissions {
     /// `None` only for a token that an earlier release added.
     pub expires: Option<Timestamp>,
     pub read_only: bool,
-    /// The accounts that the token may debit and read. `None` is all.
+    /// The accounts that the token may debit and read. `None` is all of its member's.
     pub accounts: Option<BTreeSet<AccountId>>,
+    /// Without `accounts`, it also reads the accounts of other members.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub all_members: bool,
     pub max_call_amount: Option<Amount>,
     /// Per UTC day, over all of the member's gateways.
     pub max_daily_amount: Option<Amount>,

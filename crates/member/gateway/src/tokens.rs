@@ -13,6 +13,7 @@ use parking_lot::{Mutex, RwLock};
 use serde::Serialize;
 use silverbrook_api::server::{ProblemResponse, Query};
 use silverbrook_api::{EmptyQuery, ErrorCode, Problem};
+use silverbrook_client::FeedFilter;
 use silverbrook_submitter::{CallOrigin, CallPolicy, IdempotencyKey, Owner, Submission};
 use silverbrook_types::{AccountId, Amount, Call, Digest, Operation};
 use utoipa::ToSchema;
@@ -54,6 +55,8 @@ pub(crate) struct TokenDescription {
     manage_grants: bool,
     #[schema(value_type = Option<Vec<u64>>)]
     accounts: Option<BTreeSet<AccountId>>,
+    /// Whether it reads the accounts of other members too.
+    all_members: bool,
     #[schema(value_type = Option<String>)]
     max_call_amount: Option<Amount>,
     #[schema(value_type = Option<String>)]
@@ -92,6 +95,7 @@ pub(crate) async fn get_token(
         read_only,
         manage_grants,
         accounts,
+        all_members: token.reads_all_members(),
         max_call_amount,
         max_daily_amount,
         remaining_daily_amount,
@@ -107,7 +111,12 @@ impl TokenTable {
         let unrestricted = unrestricted.map(compute_token_digest).map(|digest| {
             Token::new(
                 UNRESTRICTED_NAME,
-                Permissions { digest, manage_grants: true, ..Permissions::default() },
+                Permissions {
+                    digest,
+                    all_members: true,
+                    manage_grants: true,
+                    ..Permissions::default()
+                },
             )
         });
         let named = create_named_tokens(read_token_file(path.as_deref(), &known)?.tokens);
@@ -262,6 +271,25 @@ impl Token {
         self.permissions.accounts.is_some()
     }
 
+    pub fn reads_all_members(&self) -> bool {
+        self.permissions.all_members && !self.has_account_limit()
+    }
+
+    /// For an account that [`Self::check_route`] has admitted, and so one of the token's if it has a list.
+    pub fn check_owner(&self, is_own_member: bool) -> Result<(), Problem> {
+        if is_own_member || self.has_account_limit() || self.reads_all_members() {
+            return Ok(());
+        }
+        Err(self.refuse_call(
+            "reads only its own member's accounts; `silverbrook token allow --all-members` lifts that",
+        ))
+    }
+
+    /// Accepts the entries of the member's feed that the token may read.
+    pub fn create_feed_filter(&self) -> FeedFilter {
+        FeedFilter { readable_accounts: self.permissions.accounts.clone(), ..FeedFilter::default() }
+    }
+
     /// A token that is limited to accounts gets only the routes listed here. Every token may repeat a
     /// key that its name has paid, so [`Self::check_call`] decides on a submission.
     pub fn check_route(&self, method: &Method, path: &str) -> Result<(), Problem> {
@@ -278,7 +306,8 @@ impl Token {
             return Ok(());
         }
         match path.split('/').collect::<Vec<_>>()[..] {
-            ["", "v1", "submissions", ..] | ["", "v1", "token"] => Ok(()),
+            ["", "v1", "submissions" | "transfers", ..]
+            | ["", "v1", "token" | "feed" | "accounts" | "members"] => Ok(()),
             ["", "v1", "accounts", id, ..]
                 if id.parse().is_ok_and(|id| self.permissions.has_account(id)) =>
             {
@@ -329,7 +358,7 @@ impl Token {
         }
     }
 
-    fn refuse_call(&self, reason: &str) -> Problem {
+    pub fn refuse_call(&self, reason: &str) -> Problem {
         Problem::new(ErrorCode::Forbidden, format!("token {} {reason}", self.name))
     }
 }

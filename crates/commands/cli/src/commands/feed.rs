@@ -5,12 +5,15 @@ use std::path::Path;
 
 use serde::Serialize;
 use silverbrook_api::{Cursor, FeedEntry, FeedQuery, PageCursor};
-use silverbrook_client::{HistoryReader, LedgerPoint};
+use silverbrook_client::{
+    Direction, FeedFilter, FeedStart, HistoryReader, LedgerPoint, Period, Rfc3339Time,
+};
 use silverbrook_types::limits::MAX_PAGE_ENTRIES;
-use silverbrook_types::{FinalityHeader, Height, MemberIndex, Reference, Timeline};
+use silverbrook_types::{AccountId, FinalityHeader, Height, MemberIndex, Reference, Timeline};
 
 use crate::archive_replay::ArchiveReplay;
 use crate::arguments::ArchiveArguments;
+use crate::error::{InputContext, InputError};
 use crate::files::{StandardOutput, print_json};
 use crate::history::{HistoryArguments, PageReader, warn_if_pruned};
 use crate::session::Session;
@@ -27,9 +30,24 @@ pub struct Arguments {
     /// The member whose transfers are listed [default: the profile's own]
     #[arg(long, value_name = "INDEX")]
     member: Option<MemberIndex>,
-    /// Resume from the `next_cursor` of the last line that you processed [default: the first height that is kept]
+    /// Resume from the `next_cursor` of the last line that you processed. `latest` skips every saved transfer [default: the first height that is kept]
     #[arg(long, value_name = "CURSOR")]
-    cursor: Option<PageCursor>,
+    cursor: Option<FeedStart>,
+    /// Without --cursor, the first instant of the feed, such as 2027-01-31T22:00:00+01:00
+    #[arg(long, value_name = "RFC3339")]
+    from_time: Option<Rfc3339Time>,
+    /// The first instant after the feed. Until then, the last line has "is_final": false
+    #[arg(long, value_name = "RFC3339", conflicts_with = "follow")]
+    to_time: Option<Rfc3339Time>,
+    /// List only the transfers from or to this account. With --direction, only that side counts
+    #[arg(long, value_name = "ID")]
+    account: Option<AccountId>,
+    /// List only the transfers with is_incoming, or with is_outgoing
+    #[arg(long, value_name = "incoming|outgoing")]
+    direction: Option<Direction>,
+    /// List only the transfers whose reference starts with this text
+    #[arg(long, value_name = "TEXT")]
+    reference_prefix: Option<String>,
     /// List only the transfers with exactly this reference
     #[arg(long, value_name = "TEXT")]
     reference: Option<Reference>,
@@ -50,14 +68,19 @@ struct Summary {
     next_cursor: PageCursor,
     #[serde(skip_serializing_if = "Option::is_none")]
     pruned_height: Option<Height>,
+    /// Whether `--to-time` has passed.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    is_final: Option<bool>,
 }
 
 impl Arguments {
     pub async fn run(self) -> anyhow::Result<()> {
+        let period = Period::ALL.with_times(self.from_time, self.to_time);
+        let period = period.with_input_context("--from-time and --to-time")?;
         let (session, reader) = self.history.open_reader(self.source.archive.as_deref())?;
         let summary = match &self.source.archive {
-            Some(path) => self.print_from_archives(&session, path).await?,
-            None => self.print_from_validators(&session, &reader).await?,
+            Some(path) => self.print_from_archives(&session, path, period).await?,
+            None => self.print_from_validators(&session, &reader, period).await?,
         };
         print_json(&summary)
     }
@@ -66,15 +89,20 @@ impl Arguments {
         &self,
         session: &Session,
         reader: &HistoryReader,
+        period: Period,
     ) -> anyhow::Result<Summary> {
         let member = session.resolve_member(self.member)?;
         let mut query = FeedQuery {
-            cursor: self.cursor,
-            to_height: if self.follow { None } else { Some(reader.read_height().await?) },
+            cursor: None,
+            to_height: None,
             reference: self.reference.clone(),
             limit: Some(MAX_PAGE_ENTRIES),
             wait_ms: Some(FOLLOW_WAIT_MS),
         };
+        let is_final = reader.resolve_feed_bounds(&mut query, self.cursor, period).await?;
+        if !self.follow && query.to_height.is_none() {
+            query.to_height = Some(reader.read_height().await?);
+        }
         let (mut pruned_height, mut is_first_page) = (None, true);
         // Only a search needs no certificate of the verified height, and so can outlast its loss.
         let to_height = query.to_height.filter(|_| query.reference.is_some());
@@ -91,27 +119,48 @@ impl Arguments {
             let page = pages.read_next_page(read_page).await?;
             warn_if_pruned(page.pruned_height);
             pruned_height = pruned_height.or(page.pruned_height);
-            print_entries(page.entries, page.next_cursor.timeline)?;
+            self.print_entries(page.entries, page.next_cursor.timeline)?;
             if page.is_caught_up && !self.follow {
-                return Ok(Summary { next_cursor: page.next_cursor, pruned_height });
+                return Ok(Summary { next_cursor: page.next_cursor, pruned_height, is_final });
             }
             (query.cursor, is_first_page) = (Some(page.next_cursor), false);
         }
     }
 
-    async fn print_from_archives(&self, session: &Session, path: &Path) -> anyhow::Result<Summary> {
+    async fn print_from_archives(
+        &self,
+        session: &Session,
+        path: &Path,
+        mut period: Period,
+    ) -> anyhow::Result<Summary> {
         let replay = ArchiveReplay::open(session, path, self.history.timeout).await?;
         // The seals in the archives may name the member or its key.
         let member = session.resolve_member(self.member)?;
         let timeline = session.client.epochs().get_timeline();
-        if let Some(cursor) = self.cursor {
-            cursor.check_timeline(timeline, None)?;
-            replay.check_start(LedgerPoint::Height(cursor.position.height.previous()))?;
+        let cursor = match self.cursor {
+            Some(FeedStart::Latest) => anyhow::bail!(InputError(
+                "--cursor latest needs a validator, not --archive".to_owned()
+            )),
+            Some(FeedStart::Cursor(cursor)) => {
+                cursor.check_timeline(timeline, None)?;
+                period.after = LedgerPoint::Height(cursor.position.height.previous());
+                cursor.position
+            }
+            None => Cursor::default(),
+        };
+        let has_start = self.cursor.is_some() || self.from_time.is_some();
+        if has_start {
+            replay.check_start(period.after)?;
         }
-        let pruned_height = replay.get_omitted_height().filter(|_| self.cursor.is_none());
+        let pruned_height = replay.get_omitted_height().filter(|_| !has_start);
         warn_if_pruned(pruned_height);
-        let (cursor, mut has_match) = (self.cursor.unwrap_or_default().position, false);
-        let (_, header) = replay.apply_batches(LedgerPoint::Latest, |finalized, _, owners| {
+        let (clock, early_end_error) =
+            (session.client.epochs().get_clock(), replay.create_early_end_error());
+        let mut has_match = false;
+        let (_, header) = replay.apply_batches(period.last, |finalized, _, owners| {
+            if period.after.includes(finalized.header(), &clock) {
+                return Ok(());
+            }
             let FinalityHeader { height, timestamp_ms, .. } = *finalized.header();
             let mut transfers = finalized.collect_feed(member, owners)?;
             transfers.retain(|transfer| {
@@ -120,13 +169,19 @@ impl Arguments {
                     && self.reference.iter().all(|expected| *expected == transfer.get_reference())
             });
             has_match |= !transfers.is_empty();
-            print_entries(
+            self.print_entries(
                 transfers
                     .iter()
                     .map(|transfer| FeedEntry::new(member, height, timestamp_ms, transfer)),
                 timeline,
             )
         })?;
+        // Only a later batch shows that none is missing before the start.
+        if let (LedgerPoint::Time(_), LedgerPoint::Latest) = (period.after, period.last)
+            && period.after.includes(&header, &clock)
+        {
+            return Err(early_end_error.into());
+        }
         // As with pruned validators, the caller would conclude that the transfer was never made.
         if let Some(height) = pruned_height.filter(|_| self.reference.is_some() && !has_match) {
             let first_height = height.next();
@@ -137,20 +192,25 @@ impl Arguments {
         }
         let next_cursor =
             cursor.max(Cursor { height: header.height.next(), index: 0 }).on_timeline(timeline);
-        Ok(Summary { next_cursor, pruned_height })
+        Ok(Summary { next_cursor, pruned_height, is_final: self.to_time.map(|_| true) })
     }
-}
 
-fn print_entries(
-    entries: impl IntoIterator<Item = FeedEntry>,
-    timeline: Timeline,
-) -> anyhow::Result<()> {
-    let mut lines = Vec::new();
-    for entry in entries {
-        let index = entry.record.index.saturating_add(1);
-        let next_cursor = Cursor { height: entry.record.height, index }.on_timeline(timeline);
-        serde_json::to_writer(&mut lines, &Line { entry, next_cursor })?;
-        lines.push(b'\n');
+    /// Prints those of `entries` that the filters select.
+    fn print_entries(
+        &self,
+        entries: impl IntoIterator<Item = FeedEntry>,
+        timeline: Timeline,
+    ) -> anyhow::Result<()> {
+        let Self { account, direction, .. } = *self;
+        let reference_prefix = self.reference_prefix.clone();
+        let filter = FeedFilter { account, direction, reference_prefix, readable_accounts: None };
+        let mut lines = Vec::new();
+        for entry in entries.into_iter().filter(|entry| filter.accepts_entry(entry)) {
+            let index = entry.record.index.saturating_add(1);
+            let next_cursor = Cursor { height: entry.record.height, index }.on_timeline(timeline);
+            serde_json::to_writer(&mut lines, &Line { entry, next_cursor })?;
+            lines.push(b'\n');
+        }
+        Ok(StandardOutput.write_all(&lines)?)
     }
-    Ok(StandardOutput.write_all(&lines)?)
 }

@@ -1,4 +1,4 @@
-//! `statement`: an account's applied transfers between two heights or dates.
+//! `statement`: an account's applied transfers between two heights, times or dates.
 
 use std::io::{self, BufWriter, Write};
 use std::path::{Path, PathBuf};
@@ -9,7 +9,7 @@ use serde::Serialize;
 use silverbrook_api::{
     Delimiter, StatementCsv, StatementEntry, StatementFormat, StatementQuery, format_time,
 };
-use silverbrook_client::{Day, HistoryReader, LedgerPoint, Period, Zone};
+use silverbrook_client::{Day, HistoryReader, LedgerPoint, Period, Rfc3339Time, Zone};
 use silverbrook_storage::list_statement_entries;
 use silverbrook_types::limits::MAX_PAGE_ENTRIES;
 use silverbrook_types::{AccountId, Amount, EpochHistory, Height};
@@ -42,6 +42,12 @@ pub struct Arguments {
     /// The last day of the statement. Until it has ended, CSV is refused, and JSON has "is_final": false
     #[arg(long, value_name = "YYYY-MM-DD", conflicts_with = "to_height")]
     to_date: Option<Day>,
+    /// The first instant of the statement, such as 2027-01-31T22:00:00+01:00
+    #[arg(long, value_name = "RFC3339", conflicts_with_all = ["from_height", "from_date"])]
+    from_time: Option<Rfc3339Time>,
+    /// The first instant after the statement. Until then, it is treated like a --to-date that has not ended
+    #[arg(long, value_name = "RFC3339", conflicts_with_all = ["to_height", "to_date"])]
+    to_time: Option<Rfc3339Time>,
     /// The time zone of dates and of each entry's `time`, such as Europe/Berlin [default: this host's]
     #[arg(long, value_name = "NAME")]
     time_zone: Option<Zone>,
@@ -60,7 +66,7 @@ pub struct Arguments {
 enum Format {
     /// One object per line
     Json,
-    /// A date or --time-zone adds the columns time, counterparty and counterparty_name
+    /// A date, a time or --time-zone adds the columns time, counterparty and counterparty_name
     Csv,
     /// CSV with a byte-order mark, dates, names, and columns for debits and credits
     Spreadsheet,
@@ -78,10 +84,10 @@ struct Summary {
     is_final: bool,
     #[serde(skip_serializing_if = "Option::is_none")]
     pruned_height: Option<Height>,
-    /// The first instant of `--from-date`.
+    /// The first millisecond of the period.
     #[serde(skip_serializing_if = "Option::is_none")]
     from_time: Option<String>,
-    /// The last instant of `--to-date`.
+    /// Its last millisecond.
     #[serde(skip_serializing_if = "Option::is_none")]
     to_time: Option<String>,
 }
@@ -143,8 +149,13 @@ impl Arguments {
         let (from, to) = ((self.from_height, self.from_date), (self.to_height, self.to_date));
         let period =
             Period::new(from, to, &time_zone).with_input_context("--from-date and --to-date")?;
-        let has_times =
-            has_date || self.time_zone.is_some() || format == StatementFormat::Spreadsheet;
+        let period = period
+            .with_times(self.from_time, self.to_time)
+            .with_input_context("--from-time and --to-time")?;
+        let has_times = has_date
+            || self.from_time.or(self.to_time).is_some()
+            || self.time_zone.is_some()
+            || format == StatementFormat::Spreadsheet;
         let layout = StatementCsv {
             account: self.account,
             format,
@@ -180,7 +191,7 @@ impl Arguments {
     }
 
     fn has_start(&self) -> bool {
-        self.from_height.is_some() || self.from_date.is_some()
+        self.from_height.is_some() || self.from_date.is_some() || self.from_time.is_some()
     }
 
     async fn copy_from_validators(
@@ -196,7 +207,7 @@ impl Arguments {
             heights.is_final
                 || period.last == LedgerPoint::Latest
                 || self.get_format() == StatementFormat::Json,
-            "--to-date has not ended; omit it for a statement up to now"
+            "the period has not ended; omit its end for a statement up to now"
         );
         let mut query = StatementQuery {
             from_height: self.from_height.or(self.has_start().then_some(heights.first)),
@@ -262,7 +273,7 @@ impl Arguments {
             })?;
         ensure_input!(
             self.from_height.is_none_or(|first| first <= header.height.next()),
-            "--from-height is above height {}, at which --to-date ends",
+            "--from-height is above height {}, at which the period ends",
             header.height
         );
         // Only a later batch shows that none is missing before the start. An end time has one.
@@ -273,7 +284,8 @@ impl Arguments {
             match period.last {
                 LedgerPoint::Latest => return Err(early_end_error.into()),
                 LedgerPoint::Height(height) => {
-                    return Err(InputError(format!("--from-date is after height {height}")).into());
+                    let flag = self.from_time.map_or("--from-date", |_| "--from-time");
+                    return Err(InputError(format!("{flag} is after height {height}")).into());
                 }
                 LedgerPoint::Time(_) => {}
             }

@@ -27,9 +27,12 @@ pub enum Arguments {
         /// Refuse every call that changes the ledger
         #[arg(long, conflicts_with_all = ["max_call_amount", "max_daily_amount"])]
         read_only: bool,
-        /// The only accounts that it may debit and read [default: all]
+        /// The only accounts that it may debit and read [default: all of the member's]
         #[arg(long, value_name = "ID,...", value_delimiter = ',')]
         accounts: Option<Vec<AccountId>>,
+        /// It may also read the balances and statements of other members
+        #[arg(long, conflicts_with = "accounts")]
+        all_members: bool,
         /// Limit on the sum of one call's amounts
         #[arg(long, value_name = "N")]
         max_call_amount: Option<Amount>,
@@ -49,6 +52,14 @@ pub enum Arguments {
         /// After a leak: the name's earlier tokens stop working within a second
         #[arg(long)]
         revoke_old: bool,
+    },
+    /// Give an existing token a further permission
+    Allow {
+        #[command(flatten)]
+        target: Target,
+        /// It may also read the balances and statements of other members
+        #[arg(long, required = true)]
+        all_members: bool,
     },
     /// Remove a token and its limits. Running gateways refuse it within a second
     Revoke(Target),
@@ -82,6 +93,7 @@ impl Arguments {
                 issue,
                 read_only,
                 accounts,
+                all_members,
                 max_call_amount,
                 max_daily_amount,
                 manage_grants,
@@ -94,6 +106,7 @@ impl Arguments {
                 Ok(entry.or_insert(Permissions {
                     read_only,
                     accounts: accounts.map(FromIterator::from_iter),
+                    all_members,
                     max_call_amount,
                     max_daily_amount,
                     manage_grants,
@@ -111,6 +124,19 @@ impl Arguments {
                     (!revoke_old).then_some(ReplacedToken { digest: permissions.digest, expires });
                 Ok(permissions)
             }),
+            Self::Allow { target, all_members } => {
+                target.edit_file(|entry| {
+                    let permissions = require_token(entry)?.into_mut();
+                    ensure_input!(
+                        permissions.accounts.is_none(),
+                        "token {} reads only the accounts of its --accounts",
+                        target.name
+                    );
+                    permissions.all_members = all_members;
+                    Ok(())
+                })?;
+                print_json(&json!({ "name": target.name, "all_members": all_members }))
+            }
             Self::Revoke(target) => {
                 target.edit_file(|entry| require_token(entry).map(|entry| drop(entry.remove())))?;
                 print_json(&json!({ "name": target.name, "revoked": true }))

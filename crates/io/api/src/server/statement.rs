@@ -37,7 +37,7 @@ where
     let page = read_page(query);
     let mut page = page.await?;
     if page.is_final == Some(false) {
-        let detail = "to_date has not ended; omit it for a statement up to now";
+        let detail = "the period has not ended; omit its end for a statement up to now";
         return Err(Problem::new(ErrorCode::PeriodNotEnded, detail));
     }
     query.to_height = Some(page.to_height);

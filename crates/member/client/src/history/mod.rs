@@ -5,6 +5,7 @@
 
 mod agreement;
 mod feed;
+mod filter;
 mod past;
 mod period;
 mod tally;
@@ -18,6 +19,7 @@ use silverbrook_types::{AccountId, Height, ValidatorIndex};
 use tokio::sync::Mutex;
 use tokio::time::timeout;
 
+pub use self::filter::{Direction, FeedFilter, FeedStart};
 pub use self::past::PeriodHeights;
 pub use self::period::{Day, LedgerPoint, Period, PeriodError, Rfc3339Time, Zone};
 use crate::{Client, ClientError};

@@ -37,6 +37,8 @@ pub enum PeriodError {
     SystemZone,
     #[error("the first day {0} is after the last day {1}")]
     Order(Date, Date),
+    #[error("the period ends before it starts")]
+    TimeOrder,
     #[error(transparent)]
     Range(#[from] jiff::Error),
 }
@@ -102,6 +104,28 @@ impl LedgerPoint {
 }
 
 impl Period {
+    pub const ALL: Self = Self { after: LedgerPoint::Height(Height(0)), last: LedgerPoint::Latest };
+
+    /// Replaces each end for which a time is given. The period includes `from_time` and excludes `to_time`, so
+    /// consecutive ones share no transfer.
+    pub fn with_times(
+        self,
+        from_time: Option<Rfc3339Time>,
+        to_time: Option<Rfc3339Time>,
+    ) -> Result<Self, PeriodError> {
+        let find_point_before = |Rfc3339Time(time)| {
+            let before = time.checked_sub(SignedDuration::from_nanos(1)).unwrap_or(time);
+            LedgerPoint::new(None, Some(before))
+        };
+        let after = from_time.map_or(self.after, find_point_before);
+        match (after, to_time.map_or(self.last, find_point_before)) {
+            (LedgerPoint::Time(after), LedgerPoint::Time(last)) if after > last => {
+                Err(PeriodError::TimeOrder)
+            }
+            (after, last) => Ok(Self { after, last }),
+        }
+    }
+
     /// Each end is inclusive, and is a height or else a whole day in `time_zone`. The end of the year
     /// 9999 stands for no end.
     pub fn new(

@@ -10,10 +10,7 @@ use serde_json::json;
 use silverbrook_api::{Cursor, ErrorCode, RequestRecord, paths};
 use silverbrook_client::{CallError, Client, LaneReader, ProofFile, VerifiedCall};
 use silverbrook_runs::list_signature_keys;
-use silverbrook_types::{
-    Height, Lane, LaneStart, Operation, Request, RequestKey, Transfer, ValidatorIndex,
-    compute_quorum,
-};
+use silverbrook_types::{Height, Lane, LaneStart, RequestKey, ValidatorIndex, compute_quorum};
 use tokio::sync::Mutex;
 use tokio::time::sleep;
 
@@ -146,15 +143,9 @@ impl Lookup<'_> {
 
     /// Verifies a receipt for exactly the contents of `record`.
     async fn fetch_receipt(&self, record: RequestRecord) -> anyhow::Result<Proof> {
-        let operations = record.operations.into_iter().map(|operation| {
-            let Some(fields) = operation.transfer else { return Ok(Operation::OpenAccount) };
-            let reference =
-                fields.reference.parse().context("the validator sent a bad reference")?;
-            let (from, to, amount, linked) = (fields.from, fields.to, fields.amount, fields.linked);
-            anyhow::Ok(Operation::Transfer(Transfer { from, to, amount, reference, linked }))
-        });
-        let request =
-            Request::new(self.key, record.expiry_ms, operations.collect::<Result<_, _>>()?);
+        let request = record
+            .rebuild_request(self.key)
+            .context("the request has no calls, and its record lacks some fields")?;
         Ok(Proof::Request(self.client.get_receipt(request, self.timeout).await?))
     }
 }

@@ -27,9 +27,10 @@ fn every_documented_operation_requires_the_token() {
     let (process, caller) = start_gateway(&workspace, CREATE);
     let document = send_once(caller.http.get(format!("{}/openapi.json", caller.url)));
     let paths = document["paths"].as_object().unwrap();
-    assert_eq!(paths.len(), 9);
+    assert_eq!(paths.len(), 16);
     for (path, operations) in paths {
-        let path = path.replace("{key}", "key").replace("{account}", "0");
+        let path =
+            path.replace("{key}", "key").replace("{account}", "0").replace("{position}", "1-0");
         for method in operations.as_object().unwrap().keys() {
             let method = method.to_uppercase().parse().unwrap();
             let call = caller.http.request(method, format!("{}{path}", caller.url));

@@ -112,6 +112,9 @@ fn overdue_call_is_refused_on_an_idle_ledger() {
             (format!("deadline={}", compute_deadline(-1)), "from,to,amount,reference\n0,1,3,A\n");
         expect_refusal(caller, key, &query, file, ["deadline_passed", "deadline"]);
     }
+    let (deadline, expires_at) = (compute_deadline(-1), compute_deadline(600_000));
+    let grant = json!({ "account": 0, "grantee": 1, "is_locked": true, "expires_at": expires_at, "deadline": deadline });
+    assert_deadline_passed(&owner.post_json("/v1/grants", "grant", grant));
     for deadline in [json!("2027-01-31T12:00:00"), json!("soon"), json!(1_800_000_000)] {
         let body = json!({ "transfers": create_body(0, 1, 1)["transfers"], "deadline": deadline });
         assert_eq!(owner.post_transfers("c", body)["code"], "malformed");

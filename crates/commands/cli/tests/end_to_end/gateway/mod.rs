@@ -9,6 +9,7 @@ mod heights;
 pub mod held_request;
 mod month_end;
 mod open_calls;
+mod reconciliation;
 mod references;
 mod refusals;
 pub mod runs;
@@ -38,6 +39,8 @@ pub struct Caller {
     http: Client,
     pub url: String,
     pub token: String,
+    /// That of the token file, which reads every member's balances.
+    unrestricted_token: String,
 }
 
 pub fn start_gateway(workspace: &Workspace, arguments: &str) -> (Process, Caller) {
@@ -63,10 +66,12 @@ pub fn connect_caller(workspace: &Workspace, process: &Process) -> Caller {
         announcement = log.lines().find_map(|line| serde_json::from_str::<Value>(line).ok());
         announcement.is_some()
     });
+    let token = workspace.read_file("token").trim().to_owned();
     Caller {
         http: Client::builder().no_proxy().tls_certs_only([]).build().unwrap(),
         url: announcement.unwrap()["url"].as_str().unwrap().to_owned(),
-        token: workspace.read_file("token").trim().to_owned(),
+        unrestricted_token: token.clone(),
+        token,
     }
 }
 
@@ -152,7 +157,8 @@ impl Caller {
     }
 
     fn get_balance(&self, account: u32) -> u64 {
-        let record = self.get_json(&format!("/v1/accounts/{account}?wait_ms=60000"));
+        let reader = Self { token: self.unrestricted_token.clone(), ..self.clone() };
+        let record = reader.get_json(&format!("/v1/accounts/{account}?wait_ms=60000"));
         record["balance"].as_str().unwrap_or_else(|| panic!("{record}")).parse().unwrap()
     }
 }

@@ -43,7 +43,7 @@ fn tokens_keep_to_their_scopes_and_limits_on_all_gateways_until_revoked() {
     }
     assert_eq!(get_status(&owner.post_transfers("foreign", create_body(2, 0, 1))), "applied");
     assert_eq!(get_status(&desk.post_json("/v1/accounts", "open", "")), "forbidden");
-    for path in ["accounts/2", "accounts/%32", "accounts/2/statement", "feed"] {
+    for path in ["accounts/2", "accounts/%32", "accounts/2/statement", "accounts/1"] {
         assert_eq!(get_status(&desk.get_json(&format!("/v1/{path}"))), "forbidden", "{path}");
     }
     assert_eq!(get_status(&desk.get_json("/v1/submissions/foreign/receipt")), "unknown_request");
