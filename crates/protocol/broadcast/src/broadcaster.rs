@@ -14,7 +14,9 @@ use crate::coding::{Code, hash_shard};
 use crate::engine::SmallCodeEngine;
 use crate::payload::{IncomingPayload, OutgoingPayload, Parts, Route};
 use crate::relay_rotation::RelayRotation;
-use crate::{Audience, BroadcastMessage, Redundancy, Shard, ShardHeader, Topic};
+use crate::{
+    Audience, BroadcastMessage, Delegation, PayloadKind, Redundancy, Shard, ShardHeader, Topic,
+};
 
 /// A payload goes directly if its copies sum to at most this: 17 ms at 1 Gbit/s, about one hop.
 const MAX_DIRECT_BYTES: usize = 2 << 20;
@@ -42,6 +44,8 @@ pub enum BroadcastError {
     Relays(usize),
     #[error("invalid signature on a shard header")]
     Signature,
+    #[error("the delegation has an invalid signature, or names another topic or origin")]
+    Delegation,
     #[error("shard {0} does not match its header")]
     ShardData(u32),
     #[error("the shards do not decode")]
@@ -65,6 +69,8 @@ pub struct Broadcaster {
 #[derive(Default)]
 struct Instance {
     is_delivered: bool,
+    /// Whether this validator is an origin of the topic, and so relays no other's shard of it.
+    is_own: bool,
     /// The validators that have sent a shard, under any header.
     senders: SignerSet,
     coded: Option<Coded>,
@@ -114,10 +120,24 @@ impl Broadcaster {
         payload: Vec<u8>,
         describe_peer: impl Fn(ValidatorIndex) -> Receiver,
     ) -> OutgoingPayload {
-        let peers = self.list_peers_except(self.index);
-        let is_large = payload.len() * peers.len() > MAX_DIRECT_BYTES;
+        self.route_to(self.list_peers_except(self.index), topic, payload, describe_peer)
+    }
+
+    fn route_to(
+        &mut self,
+        peers: Vec<ValidatorIndex>,
+        topic: Topic,
+        payload: Vec<u8>,
+        describe_peer: impl Fn(ValidatorIndex) -> Receiver,
+    ) -> OutgoingPayload {
+        let is_large = payload.len() * (self.committee.size() - 1) > MAX_DIRECT_BYTES;
         let Some(code) = self.get_code(topic, payload.len()).filter(|_| is_large) else {
-            return OutgoingPayload { topic, payload, route: Route::Direct(peers) };
+            return OutgoingPayload {
+                topic,
+                payload,
+                route: Route::Direct(peers),
+                delegation: None,
+            };
         };
         let mut receivers: Vec<_> = peers.into_iter().map(&describe_peer).collect();
         let parts = match topic.redundancy {
@@ -135,7 +155,25 @@ impl Broadcaster {
             relays: choose_relays(part),
         });
         let route = Route::Coded { code, relays, audiences: audiences.collect() };
-        OutgoingPayload { topic, payload, route }
+        OutgoingPayload { topic, payload, route, delegation: None }
+    }
+
+    /// Like [`Self::route_payload`], for every validator but the signer of `delegation`, which the caller
+    /// has verified. `None` if this validator may have sent a message of the topic: a second is charged.
+    pub fn route_delegated(
+        &mut self,
+        delegation: Signed<Delegation>,
+        payload: Vec<u8>,
+        describe_peer: impl Fn(ValidatorIndex) -> Receiver,
+    ) -> Option<OutgoingPayload> {
+        let topic = delegation.value.get_topic();
+        let instance = self.instances.entry(topic).or_default();
+        if instance.coded.is_some() || std::mem::replace(&mut instance.is_own, true) {
+            return None;
+        }
+        let peers = self.list_peers_except(delegation.signer);
+        let outgoing = self.route_to(peers, topic, payload, describe_peer);
+        Some(OutgoingPayload { delegation: Some(delegation), ..outgoing })
     }
 
     /// Routes `payload` as in one site, codes it on this thread, and outputs its messages.
@@ -156,12 +194,18 @@ impl Broadcaster {
         is_first
     }
 
-    /// The caller has checked that the topic is admissible and that the message names its origin.
+    /// The caller has checked that the topic is admissible and that the message names its owner.
     pub fn handle_message(&mut self, from: ValidatorIndex, message: BroadcastMessage) {
         let result = match message {
             BroadcastMessage::Direct { topic, payload } => check_length(topic, payload.len())
                 .map(|()| self.deliver_once(from, topic, Parts::Whole(payload.into()))),
             BroadcastMessage::Shard(shard) => self.handle_shard(from, shard),
+            BroadcastMessage::Delegated { delegation, payload } => {
+                let topic = delegation.value.get_topic();
+                check_length(topic, payload.len())
+                    .and_then(|()| self.check_delegation(&delegation, topic, from))
+                    .map(|()| self.deliver_once(from, topic, Parts::Whole(payload.into())))
+            }
         };
         self.report_error(from, result);
     }
@@ -218,7 +262,12 @@ impl Broadcaster {
     }
 
     fn get_code(&self, topic: Topic, payload_length: usize) -> Option<Code> {
-        self.code.map(|code| code.with_redundancy(topic.redundancy, payload_length))
+        let mut code = self.code?;
+        if (topic.kind, topic.redundancy) == (PayloadKind::DelegatedProof, Redundancy::Low) {
+            // Neither the origin nor the owner relays.
+            code.shard_count = code.shard_count.min(self.committee.size() - 2);
+        }
+        Some(code.with_redundancy(topic.redundancy, payload_length))
     }
 
     fn report_error(&mut self, validator: ValidatorIndex, result: Result<(), BroadcastError>) {
@@ -240,6 +289,9 @@ impl Broadcaster {
     fn handle_shard(&mut self, from: ValidatorIndex, shard: Shard) -> Result<(), BroadcastError> {
         let code = self.check_sender(from, &shard)?;
         let (origin, topic) = (shard.header.signer, shard.header.value.topic);
+        if self.instances.get(&topic).is_some_and(|instance| instance.is_own) {
+            return self.sample_shard(code, &shard);
+        }
         self.open_instance(code, &shard.header)?;
         let coded = self.instances.get_mut(&topic).and_then(|instance| instance.coded.as_mut());
         // A second header is not the fault of a relay, which may have seen it first.
@@ -260,7 +312,8 @@ impl Broadcaster {
             *has_relayed = true;
             let message = BroadcastMessage::Shard(shard.clone());
             let mut to = self.list_peers_except(origin);
-            to.retain(|&peer| shard.find_sender(peer) == Some(self.index));
+            let owner = message.get_owner(from);
+            to.retain(|&peer| peer != owner && shard.find_sender(peer) == Some(self.index));
             // Other relays come first, because their audiences wait for them.
             to.sort_by_key(|&peer| !shard.is_relayed_by(peer));
             self.outputs.push_back(BroadcastOutput::Send { to, message });
@@ -291,7 +344,7 @@ impl Broadcaster {
     }
 
     fn check_header(&self, code: Code, header: &Signed<ShardHeader>) -> Result<(), BroadcastError> {
-        let ShardHeader { topic, payload_length, audiences, .. } = &header.value;
+        let ShardHeader { topic, payload_length, audiences, delegation, .. } = &header.value;
         check_length(*topic, *payload_length as usize)?;
         let is_valid = |relays: &Vec<ValidatorIndex>| {
             relays.len() == code.shard_count
@@ -303,7 +356,21 @@ impl Broadcaster {
         if audiences.len() >= MAX_PART_COUNT || !header.value.iterate_relay_lists().all(is_valid) {
             return Err(BroadcastError::Relays(code.shard_count));
         }
+        if let Some(delegation) = delegation {
+            self.check_delegation(delegation, *topic, header.signer)?;
+        }
         header.verify_signature(&self.committee).map_err(|_| BroadcastError::Signature)
+    }
+
+    fn check_delegation(
+        &self,
+        delegation: &Signed<Delegation>,
+        topic: Topic,
+        origin: ValidatorIndex,
+    ) -> Result<(), BroadcastError> {
+        let is_valid = (delegation.value.get_topic(), delegation.value.prover) == (topic, origin)
+            && delegation.verify_signature(&self.committee).is_ok();
+        is_valid.then_some(()).ok_or(BroadcastError::Delegation)
     }
 
     /// Checks `header` and opens its instance, unless that has a header.

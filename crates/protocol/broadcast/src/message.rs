@@ -37,6 +37,16 @@ pub enum PayloadKind {
     Batch,
     /// A `SignedProof`.
     Proof,
+    /// A `SignedProof` that its prover broadcasts under a [`Delegation`].
+    DelegatedProof,
+}
+
+/// The leader of `term` lets `prover` broadcast one proof of `height`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Delegation {
+    pub term: Term,
+    pub height: Height,
+    pub prover: ValidatorIndex,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -47,6 +57,11 @@ pub enum BroadcastMessage {
         payload: Vec<u8>,
     },
     Shard(Shard),
+    /// Like `Direct`, from the prover of `delegation`.
+    Delegated {
+        delegation: Signed<Delegation>,
+        payload: Vec<u8>,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -67,6 +82,8 @@ pub struct ShardHeader {
     pub relays: Vec<ValidatorIndex>,
     /// The validators that get each shard through a second relay.
     pub audiences: Vec<Audience>,
+    /// Present if the origin does not own the topic.
+    pub delegation: Option<Signed<Delegation>>,
 }
 
 /// Validators with relays of their own, usually those of one site.
@@ -108,6 +125,24 @@ impl Signable for ShardHeader {
     const NAMESPACE: &'static str = "broadcast header";
 }
 
+impl Signable for Delegation {
+    const NAMESPACE: &'static str = "broadcast delegation";
+}
+
+impl Delegation {
+    /// All delegations of one height share it, so a validator takes one proof from them.
+    pub fn get_topic(self) -> Topic {
+        let (kind, redundancy) = (PayloadKind::DelegatedProof, Redundancy::Low);
+        Topic { term: self.term, height: self.height, kind, redundancy }
+    }
+}
+
+impl PayloadKind {
+    pub fn is_proof(self) -> bool {
+        matches!(self, Self::Proof | Self::DelegatedProof)
+    }
+}
+
 impl Topic {
     /// Receivers refuse a longer payload and blame its origin.
     pub fn get_max_payload_bytes(self) -> usize {
@@ -115,7 +150,9 @@ impl Topic {
         const PROOF_ENVELOPE_BYTES: usize = 256 << 10;
         match self.kind {
             PayloadKind::Batch => MAX_MESSAGE_BYTES,
-            PayloadKind::Proof => MAX_PROOF_BYTES + PROOF_ENVELOPE_BYTES,
+            PayloadKind::Proof | PayloadKind::DelegatedProof => {
+                MAX_PROOF_BYTES + PROOF_ENVELOPE_BYTES
+            }
         }
     }
 }
@@ -125,6 +162,7 @@ impl BroadcastMessage {
         match self {
             Self::Direct { topic, .. } => *topic,
             Self::Shard(shard) => shard.header.value.topic,
+            Self::Delegated { delegation, .. } => delegation.value.get_topic(),
         }
     }
 
@@ -132,8 +170,18 @@ impl BroadcastMessage {
     /// [`Broadcaster::handle_message`](crate::Broadcaster::handle_message) checks it.
     pub fn origin(&self, from: ValidatorIndex) -> ValidatorIndex {
         match self {
-            Self::Direct { .. } => from,
+            Self::Direct { .. } | Self::Delegated { .. } => from,
             Self::Shard(shard) => shard.header.signer,
         }
+    }
+
+    /// The claimed owner of the topic: the signer of the delegation, or else the origin.
+    pub fn get_owner(&self, from: ValidatorIndex) -> ValidatorIndex {
+        let delegation = match self {
+            Self::Direct { .. } => None,
+            Self::Shard(shard) => shard.header.value.delegation.as_ref(),
+            Self::Delegated { delegation, .. } => Some(delegation),
+        };
+        delegation.map_or(self.origin(from), |delegation| delegation.signer)
     }
 }

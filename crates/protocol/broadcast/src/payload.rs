@@ -7,7 +7,7 @@ use silverbrook_memo::memoize;
 use silverbrook_types::{Committee, Digest, Signed, ValidatorIndex, ValidatorSigner};
 
 use crate::coding::Code;
-use crate::{Audience, BroadcastError, BroadcastMessage, Shard, ShardHeader, Topic};
+use crate::{Audience, BroadcastError, BroadcastMessage, Delegation, Shard, ShardHeader, Topic};
 
 /// A payload with its recipients, before it is coded.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -15,6 +15,7 @@ pub struct OutgoingPayload {
     pub(crate) topic: Topic,
     pub(crate) payload: Vec<u8>,
     pub(crate) route: Route,
+    pub(crate) delegation: Option<Signed<Delegation>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -47,14 +48,20 @@ impl OutgoingPayload {
         origin: ValidatorIndex,
         signer: &dyn ValidatorSigner,
     ) -> Vec<(Vec<ValidatorIndex>, BroadcastMessage)> {
-        let Self { topic, payload, route } = self;
+        let Self { topic, payload, route, delegation } = self;
         let (code, relays, audiences) = match route {
-            Route::Direct(to) => return vec![(to, BroadcastMessage::Direct { topic, payload })],
+            Route::Direct(to) => {
+                let message = match delegation {
+                    Some(delegation) => BroadcastMessage::Delegated { delegation, payload },
+                    None => BroadcastMessage::Direct { topic, payload },
+                };
+                return vec![(to, message)];
+            }
             Route::Coded { code, relays, audiences } => (code, relays, audiences),
         };
         let (shards, tree) = code.encode_payload(&payload);
         let (payload_length, root) = (payload.len() as u32, tree.root());
-        let header = ShardHeader { topic, payload_length, root, relays, audiences };
+        let header = ShardHeader { topic, payload_length, root, relays, audiences, delegation };
         let header = Signed::new(header, committee.domain(), origin, signer);
         let create_message = |(index, data)| {
             let shard = Shard { header: header.clone(), path: tree.get_path(index), data };

@@ -65,6 +65,29 @@ impl Cluster {
         self.encode(origin, topic, payload).into_iter().map(get_shard).collect()
     }
 
+    /// `ORIGIN` delegates the topic of height 1 to `prover`.
+    fn sign_delegation(&self, prover: ValidatorIndex) -> Signed<Delegation> {
+        let delegation = Delegation { term: Term(0), height: Height(1), prover };
+        Signed::new(delegation, self.committee.domain(), ORIGIN, &*self.keys[0])
+    }
+
+    /// Returns what `prover` sends for `payload` under `delegation`, without delivering it.
+    fn encode_delegated(
+        &mut self,
+        prover: ValidatorIndex,
+        delegation: Signed<Delegation>,
+        payload: &[u8],
+    ) -> Vec<BroadcastOutput> {
+        let describe_peer = |index| Receiver { index, site: 0, is_usable: true };
+        let node = &mut self.nodes[prover.as_usize()];
+        let outgoing = node.route_delegated(delegation, payload.to_vec(), describe_peer);
+        let signer = &*self.keys[prover.as_usize()];
+        let messages = outgoing
+            .into_iter()
+            .flat_map(|outgoing| outgoing.create_messages(&self.committee, prover, signer));
+        messages.map(|(to, message)| BroadcastOutput::Send { to, message }).collect()
+    }
+
     /// Processes `outputs` of `sender` and everything that follows from them.
     fn run(&mut self, sender: ValidatorIndex, outputs: Vec<BroadcastOutput>) {
         let mut queue: VecDeque<_> = outputs.into_iter().map(|output| (sender, output)).collect();
@@ -121,6 +144,38 @@ fn honest_validators_deliver_once_with_a_third_silent() {
         assert_eq!(cluster.delivered.len(), cluster.committee.quorum() - 1, "size {size}");
         assert!(cluster.delivered.values().all(|delivered| *delivered == payload));
         assert_eq!(cluster.blamed, []);
+    }
+}
+
+#[test]
+fn delegated_payload_reaches_all_but_the_owner_and_a_second_delegate_adds_no_delivery() {
+    for size in [4, 100] {
+        let (mut cluster, payload) = (Cluster::new(size), create_payload(130_000));
+        let [first, second] = [1, 2].map(ValidatorIndex);
+        let outputs = cluster.encode_delegated(first, cluster.sign_delegation(first), &payload);
+        cluster.run(first, outputs);
+        assert!(cluster.delivered.keys().copied().eq(2..size));
+        assert!(cluster.links.iter().all(|&(_, receiver)| receiver != ORIGIN));
+        assert_eq!(cluster.encode_delegated(first, cluster.sign_delegation(first), &payload), []);
+        let outputs =
+            cluster.encode_delegated(second, cluster.sign_delegation(second), &[0; 130_000]);
+        cluster.run(second, outputs);
+        assert!((2..size).all(|index| cluster.delivered[&index] == payload));
+        assert_eq!(cluster.blamed, []);
+    }
+}
+
+#[test]
+fn origin_with_a_forged_or_foreign_delegation_is_blamed_and_delivers_nothing() {
+    let [prover, other] = [1, 2].map(ValidatorIndex);
+    for (size, is_forged) in [(4, false), (4, true), (100, false), (100, true)] {
+        let mut cluster = Cluster::new(size);
+        let mut delegation = cluster.sign_delegation(other);
+        delegation.value.prover = if is_forged { prover } else { other };
+        let outputs = cluster.encode_delegated(prover, delegation, &create_payload(130_000));
+        cluster.run(prover, outputs);
+        assert!(cluster.delivered.is_empty() && !cluster.blamed.is_empty());
+        assert!(cluster.blamed.iter().all(|&blamed| blamed == prover));
     }
 }
 

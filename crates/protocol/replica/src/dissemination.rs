@@ -7,7 +7,7 @@ use std::sync::Arc;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use silverbrook_broadcast::{
-    BroadcastError, BroadcastMessage, BroadcastOutput, Broadcaster, IncomingPayload, PayloadKind,
+    BroadcastError, BroadcastMessage, BroadcastOutput, Broadcaster, Delegation, IncomingPayload,
     Redundancy, Topic,
 };
 use silverbrook_consensus::ConsensusMessage;
@@ -16,8 +16,8 @@ use silverbrook_mempool::sum_costs;
 use silverbrook_peers::TokenBucket;
 use silverbrook_types::limits::{MAX_BATCH_OPERATIONS, MAX_UNFINALIZED_BATCHES};
 use silverbrook_types::{
-    BatchError, BatchId, ChainBatch, Height, MemberRegistry, Recipients, SignedProof, Term, Time,
-    ValidatorIndex,
+    BatchError, BatchId, ChainBatch, Height, MemberRegistry, Recipients, Signed, SignedProof,
+    SignerSet, Term, Time, ValidatorIndex, encode,
 };
 
 use crate::job::Task;
@@ -38,6 +38,10 @@ pub struct Dissemination {
     relay_budget: TokenBucket,
     /// The term of the last relayed shard.
     relayed_term: Term,
+    /// The term of the last own proof that was broadcast.
+    proved_term: Term,
+    /// The leader's last delegation to this validator, and the slow voters.
+    delegation: Option<(Signed<Delegation>, SignerSet)>,
     missed_shards: MissedShards,
     batch_puller: Puller,
     proof_puller: Puller,
@@ -60,7 +64,7 @@ pub enum DisseminationEvent {
         term: Option<Term>,
     },
     Proof {
-        leader: ValidatorIndex,
+        origin: ValidatorIndex,
         proof: Arc<SignedProof>,
     },
     Misbehaved {
@@ -90,6 +94,8 @@ impl Dissemination {
             broadcaster: Broadcaster::new(committee, index, signer, rng.random()),
             relay_budget: TokenBucket::new(RELAY_BYTES_PER_SECOND, RELAY_BYTES_PER_SECOND / 4),
             relayed_term: Term(0),
+            proved_term: Term(0),
+            delegation: None,
             missed_shards: MissedShards::default(),
             batch_puller: Puller::default(),
             proof_puller: Puller::default(),
@@ -121,11 +127,11 @@ impl Dissemination {
         message: BroadcastMessage,
         outbox: &mut Outbox,
     ) -> bool {
-        let origin = message.origin(from);
-        let is_admissible = origin == view.get_leader() && is_current(view, message.topic());
+        let (origin, owner) = (message.origin(from), message.get_owner(from));
+        let is_admissible = owner == view.get_leader() && is_current(view, message.topic());
         // A ban is local, so an honest relay may not share it.
         let is_expected = is_admissible && self.broadcaster.record_sender(from, message.topic());
-        if is_admissible && !view.peers.is_banned(origin) {
+        if is_admissible && !view.peers.is_banned(origin) && !view.peers.is_banned(owner) {
             if message.topic().redundancy == Redundancy::Full {
                 self.loss_ms = Some(view.now.monotonic_ms);
             }
@@ -147,6 +153,33 @@ impl Dissemination {
             }
         }
         is_expected
+    }
+
+    /// `delegation` has the leader's valid signature.
+    pub fn handle_delegation(&mut self, delegation: Signed<Delegation>, slow_voters: SignerSet) {
+        self.delegation = Some((delegation, slow_voters));
+    }
+
+    /// Broadcasts this validator's `proof` if the leader has delegated that (rule B6), and returns whether it has.
+    pub fn broadcast_proof(
+        &mut self,
+        view: &View,
+        proof: &SignedProof,
+        outbox: &mut Outbox,
+    ) -> bool {
+        let is_matching = |(delegation, _): &mut (Signed<Delegation>, _)| {
+            delegation.value.height == proof.value.transition.height
+                && is_current(view, delegation.value.get_topic())
+        };
+        let Some((delegation, slow_voters)) = self.delegation.take_if(is_matching) else {
+            return false;
+        };
+        let describe_peer = |index| view.describe_receiver(index, &slow_voters);
+        let outgoing = self.broadcaster.route_delegated(delegation, encode(proof), describe_peer);
+        let Some(outgoing) = outgoing else { return false };
+        announce_term(view, &mut self.proved_term, view.peers.usable().as_slice(), outbox);
+        outbox.start_job(Task::Encode(outgoing));
+        true
     }
 
     /// Takes the answer to a pull, as far as it is a branch below a missing batch.
@@ -251,14 +284,7 @@ impl Dissemination {
         let unlinked = to.iter().copied().filter(|&peer| !view.peers.is_connected(peer)).collect();
         self.missed_shards.insert_shard(view.now, unlinked, &message);
         to.retain(|&peer| view.peers.is_usable(peer));
-        // The leader may have shown its term to this relay alone, and a shard of an unknown term is charged.
-        let term = view.consensus.get_term();
-        if std::mem::replace(&mut self.relayed_term, term) != term
-            && view.context.committee.size() <= MAX_ANNOUNCING_SIZE
-        {
-            let sync = ConsensusMessage::Sync(view.consensus.get_certificates());
-            outbox.send(Recipients::Listed(to.clone()), Message::Consensus(sync));
-        }
+        announce_term(view, &mut self.relayed_term, &to, outbox);
         let distance =
             message.topic().height.0.abs_diff(view.certificates.get_certified_height().0);
         let (budget, now_ms) = (&mut self.relay_budget, view.now.monotonic_ms);
@@ -267,6 +293,17 @@ impl Dissemination {
             budget.charge(now_ms, byte_count as u64);
             outbox.send(Recipients::Listed(to), Message::Broadcast(message));
         }
+    }
+}
+
+/// The leader may have shown its term to this validator alone, and a broadcast of an unknown term is charged.
+fn announce_term(view: &View, announced: &mut Term, to: &[ValidatorIndex], outbox: &mut Outbox) {
+    let term = view.consensus.get_term();
+    if std::mem::replace(announced, term) != term
+        && view.context.committee.size() <= MAX_ANNOUNCING_SIZE
+    {
+        let sync = ConsensusMessage::Sync(view.consensus.get_certificates());
+        outbox.send(Recipients::Listed(to.to_vec()), Message::Consensus(sync));
     }
 }
 
@@ -280,27 +317,27 @@ pub fn collect_branch(view: &View, tip: BatchId, base_height: Height) -> Vec<Arc
     branch.take(MAX_UNFINALIZED_BATCHES as usize).cloned().collect()
 }
 
-/// Restores what `leader` has broadcast under `topic`, and checks its form. Runs on a worker.
+/// Restores what `origin` has broadcast under `topic`, and checks its form. Runs on a worker.
 pub fn decode_delivery(
     members: &MemberRegistry,
-    leader: ValidatorIndex,
+    origin: ValidatorIndex,
     topic: Topic,
     payload: IncomingPayload,
 ) -> DisseminationEvent {
     (payload.decode(topic).map_err(PayloadError::from))
-        .and_then(|payload| parse_payload(members, leader, topic, &payload))
-        .unwrap_or_else(|error| DisseminationEvent::Misbehaved { validator: leader, error })
+        .and_then(|payload| parse_payload(members, origin, topic, &payload))
+        .unwrap_or_else(|error| DisseminationEvent::Misbehaved { validator: origin, error })
 }
 
 fn parse_payload(
     members: &MemberRegistry,
-    leader: ValidatorIndex,
+    origin: ValidatorIndex,
     Topic { term, height: expected, kind, .. }: Topic,
     payload: &Arc<Vec<u8>>,
 ) -> Result<DisseminationEvent, PayloadError> {
-    let (actual, event) = if kind == PayloadKind::Proof {
+    let (actual, event) = if kind.is_proof() {
         let proof: Arc<SignedProof> = decode_payload(expected, payload)?;
-        (proof.value.transition.height, DisseminationEvent::Proof { leader, proof })
+        (proof.value.transition.height, DisseminationEvent::Proof { origin, proof })
     } else {
         let batch: Arc<ChainBatch> = decode_payload(expected, payload)?;
         batch.batch.check_form(members)?;

@@ -3,13 +3,14 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use silverbrook_broadcast::{BroadcastMessage, PayloadKind};
+use silverbrook_broadcast::{BroadcastMessage, Delegation};
 use silverbrook_consensus::{Certificates, ConsensusMessage, RejoinReport};
 use silverbrook_finality::HistoryResponse;
 use silverbrook_mempool::ReportId;
 use silverbrook_types::{
     ApprovedChange, BatchId, BatchRef, ChainBatch, FinalityCertificate, FinalityHeader, Height,
-    SignedProof, SignedRequest, Term, ValidatorIndex, Vote, deserialize_requests,
+    Signed, SignedProof, SignedRequest, SignerSet, Term, ValidatorIndex, Vote,
+    deserialize_requests,
 };
 
 use crate::{Evidence, Profile};
@@ -20,7 +21,7 @@ pub enum Message {
     Consensus(ConsensusMessage),
     FinalityVote(Vote<FinalityHeader>),
     FinalityCertificate(FinalityCertificate),
-    /// A batch or a proof of the leader.
+    /// A batch of the leader, or a proof of the leader or of its prover.
     Broadcast(BroadcastMessage),
     /// The leader of `term` asks for a proof of `batch`.
     Assignment {
@@ -82,6 +83,11 @@ pub enum Message {
     BackupAssignment {
         term: Term,
         batch: BatchRef,
+    },
+    /// Precedes an `Assignment` whose prover is to broadcast the proof, with no slow voter as a relay.
+    Delegation {
+        delegation: Signed<Delegation>,
+        slow_voters: SignerSet,
     },
 }
 
@@ -182,10 +188,9 @@ impl Message {
             Self::Consensus(ConsensusMessage::TimeoutRequest(_)) => "timeout_request",
             Self::FinalityVote(_) => "finality_vote",
             Self::FinalityCertificate(_) => "finality_certificate",
-            Self::Broadcast(message) => match message.topic().kind {
-                PayloadKind::Batch => "batch_broadcast",
-                PayloadKind::Proof => "proof_broadcast",
-            },
+            Self::Broadcast(message) if message.topic().kind.is_proof() => "proof_broadcast",
+            Self::Broadcast(_) => "batch_broadcast",
+            Self::Delegation { .. } => "delegation",
             Self::Assignment { .. } | Self::BackupAssignment { .. } => "assignment",
             Self::Pull(Item::Batches { .. }) => "block_request",
             Self::Pull(Item::Proof(_)) => "proof_request",

@@ -2,12 +2,13 @@
 
 use std::ops::Deref;
 
+use silverbrook_broadcast::Receiver;
 use silverbrook_chain::BatchStore;
 use silverbrook_consensus::Consensus;
 use silverbrook_finality::{CertificateStore, Finality};
 use silverbrook_mempool::{Deadlines, GrantHistory, RequestHistory};
 use silverbrook_peers::PeerTable;
-use silverbrook_types::{Height, Time, ValidatorIndex};
+use silverbrook_types::{Height, SignerSet, Time, ValidatorIndex};
 
 use crate::Context;
 use crate::settings::Settings;
@@ -38,6 +39,12 @@ impl SharedState {
 
     pub fn get_leader(&self) -> ValidatorIndex {
         self.consensus.get_leader(0)
+    }
+
+    /// Rules B1 and O6: the site of `index`, and whether it may relay.
+    pub fn describe_receiver(&self, index: ValidatorIndex, slow_voters: &SignerSet) -> Receiver {
+        let is_usable = self.peers.is_usable(index) && !slow_voters.contains(index);
+        Receiver { index, site: self.peers.get_site(index), is_usable }
     }
 
     /// Rule O4: the largest size class that gets a vote.

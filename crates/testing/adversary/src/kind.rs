@@ -69,6 +69,8 @@ pub enum Kind {
     JunkShards,
     /// All faulty validators follow one strategy, as leaders, provers, relays, aggregators and members.
     Colluding,
+    /// Sends its proofs to the leader, but does not broadcast those that the leader delegates.
+    SilentDelegate,
 }
 
 impl Kind {
@@ -100,6 +102,7 @@ impl Kind {
             Self::SlowProver => Box::new(slow_prover::SlowProver),
             Self::LyingReads => Box::new(lying_reads::LyingReads),
             Self::SilentProver => Box::new(silent_prover::SilentProver),
+            Self::SilentDelegate => Box::new(silent_delegate::SilentDelegate),
             Self::SplitProofs => Box::<split_proofs::SplitProofs>::default(),
             Self::SilentRelay => Box::new(silent_relay::SilentRelay),
             Self::SilentCollector => Box::new(silent_collector::SilentCollector),

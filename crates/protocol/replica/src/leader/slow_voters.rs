@@ -40,6 +40,10 @@ impl SlowVoters {
         self.voters.contains(validator)
     }
 
+    pub fn voters(&self) -> &SignerSet {
+        &self.voters
+    }
+
     /// The moving average of the time by which a QC's last vote followed its median one.
     pub fn quorum_lag_ms(&self) -> u64 {
         self.quorum_lag_ms

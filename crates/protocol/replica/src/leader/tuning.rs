@@ -38,6 +38,8 @@ pub struct PacingTuning {
     /// B2: the shortest and the longest period of the full code.
     pub min_full_code_ms: u64,
     pub max_full_code_ms: u64,
+    /// B6: the leader repeats a delegated proof whose ordered batch has no certificate after this share of `B`.
+    pub delegation_timeout_percent: u64,
     /// V3: the provers of one attempt get copies of this many operations in all, and at least one copy.
     pub max_copied_operations: usize,
 }
@@ -64,6 +66,7 @@ impl Default for PacingTuning {
             loss_window_ms: 250,
             min_full_code_ms: 4000,
             max_full_code_ms: 60_000,
+            delegation_timeout_percent: 25,
             max_copied_operations: 8192,
         }
     }

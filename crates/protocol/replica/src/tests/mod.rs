@@ -5,6 +5,7 @@ mod assignments;
 mod broadcast;
 mod budgets;
 mod collectors;
+mod delegations;
 mod monitor;
 mod pacers;
 mod penalties;

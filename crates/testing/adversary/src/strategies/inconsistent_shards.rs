@@ -33,7 +33,10 @@ impl Strategy for InconsistentShards {
             Message::Broadcast(BroadcastMessage::Shard(shard)) => {
                 Arc::make_mut(&mut shard.data)[0] ^= attacker.select_variant(&[0, 1, 0]);
             }
-            Message::Broadcast(BroadcastMessage::Direct { payload, .. }) => drop(payload.pop()),
+            Message::Broadcast(
+                BroadcastMessage::Direct { payload, .. }
+                | BroadcastMessage::Delegated { payload, .. },
+            ) => drop(payload.pop()),
             _ => {}
         }
         attacker.send(to, message);

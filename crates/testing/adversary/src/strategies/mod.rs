@@ -17,6 +17,7 @@ pub mod mutate;
 pub mod replay;
 pub mod selective;
 pub mod silent_collector;
+pub mod silent_delegate;
 pub mod silent_prover;
 pub mod silent_relay;
 pub mod sleeper;

@@ -1,5 +1,6 @@
 //! Delivers valid proofs late. Finality is in order, so each delays every later height too.
 
+use silverbrook_broadcast::PayloadKind;
 use silverbrook_replica::Message;
 use silverbrook_types::ValidatorIndex;
 
@@ -12,7 +13,10 @@ pub struct SlowProver;
 
 impl Strategy for SlowProver {
     fn send_message(&mut self, attacker: &mut Attacker, to: Vec<ValidatorIndex>, message: Message) {
-        let is_proof = matches!(message, Message::Proof(_));
+        let is_proof = matches!(message, Message::Proof(_))
+            || attacker
+                .get_own_topic(&message)
+                .is_some_and(|topic| topic.kind == PayloadKind::DelegatedProof);
         let delay_ms = if is_proof { attacker.select_variant(&DELAYS_MS) } else { 0 };
         attacker.send_after(delay_ms, to, message);
     }

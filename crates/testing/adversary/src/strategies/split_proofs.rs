@@ -1,7 +1,6 @@
-//! As a leader or a relay, keeps proofs from one validator. It withholds its finality votes, so that
+//! As a leader, a prover or a relay, keeps proofs from one validator. It withholds its finality votes, so that
 //! the victim's vote is needed, and complains of every leader, so that the victim's complaint suffices.
 
-use silverbrook_broadcast::PayloadKind;
 use silverbrook_consensus::ConsensusMessage;
 use silverbrook_replica::Message;
 use silverbrook_types::{Complaint, Term, Throttle, ValidatorIndex};
@@ -25,12 +24,12 @@ impl Strategy for SplitProofs {
         mut to: Vec<ValidatorIndex>,
         message: Message,
     ) {
-        if matches!(&message, Message::Broadcast(shard) if shard.topic().kind == PayloadKind::Proof)
-        {
+        if matches!(&message, Message::Broadcast(shard) if shard.topic().kind.is_proof()) {
             let victim = ValidatorIndex(u16::from(attacker.status.leader.0 == 0));
             to.retain(|&peer| peer != victim);
         }
-        if !matches!(message, Message::FinalityVote(_)) {
+        // An honest prover would send its proof to the victim.
+        if !matches!(message, Message::FinalityVote(_) | Message::Delegation { .. }) {
             attacker.send(to, message);
         }
     }

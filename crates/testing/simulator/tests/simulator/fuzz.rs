@@ -12,7 +12,7 @@ use silverbrook_simulator::{Fault, Profile, Scenario, run_scenario};
 use silverbrook_types::{ChainBatch, SignedProof};
 
 /// The number of values of `Message::get_name`.
-const MESSAGE_KIND_COUNT: usize = 32;
+const MESSAGE_KIND_COUNT: usize = 33;
 const CASE_COUNT: u64 = 10_000;
 
 #[test]
@@ -41,7 +41,10 @@ fn decoders_survive_mutations_of_every_kind_of_message() {
             {
                 fuzz_decoder::<ChainBatch>(&payload, CASE_COUNT);
             }
-            Message::Broadcast(BroadcastMessage::Direct { payload, .. }) => {
+            Message::Broadcast(
+                BroadcastMessage::Direct { payload, .. }
+                | BroadcastMessage::Delegated { payload, .. },
+            ) => {
                 fuzz_decoder::<SignedProof>(&payload, CASE_COUNT);
             }
             _ => {}

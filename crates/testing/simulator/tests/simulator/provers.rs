@@ -42,7 +42,7 @@ fn burst_with_uniform_keys_is_spread_over_the_provers() {
 #[test]
 fn silent_or_slow_provers_delay_no_request_of_an_honest_leader_by_over_twice_the_p99() {
     let options = CaseOptions { faulty_leaders: 0, requests: 100, ..create_options(16, 8, 6) };
-    for kind in [Kind::SilentProver, Kind::SlowProver] {
+    for kind in [Kind::SilentProver, Kind::SlowProver, Kind::SilentDelegate] {
         let create_scenario = |seed| Case::Attack(kind).create_scenario(&options, seed);
         check_seeds(8, create_scenario, |scenario, report| {
             let steady_ms = report.get_period_percentile_ms(..ONSET_MS - 500, 99);

@@ -107,6 +107,12 @@ impl ColludingLeader {
             Message::FinalityCertificate(_) | Message::Status { .. } => {
                 parameters.certificate_delay_ms
             }
+            // An honest prover would not delay its broadcast.
+            Message::Delegation { .. }
+                if parameters.proof_broadcast_delay_ms > 0 || parameters.stall_after_ms > 0 =>
+            {
+                return;
+            }
             Message::Broadcast(broadcast) if broadcast.topic().kind == PayloadKind::Proof => {
                 if (1..=age_ms).contains(&parameters.stall_after_ms) {
                     return;

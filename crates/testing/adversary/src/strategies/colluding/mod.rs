@@ -184,6 +184,15 @@ impl Strategy for Colluding {
                 let delay_ms = u64::from(is_late) * parameters.prover_delay_ms;
                 return attacker.send_after(delay_ms, to, message);
             }
+            // A delegated broadcast follows its proof, and must not overtake a delayed one.
+            Message::Broadcast(_)
+                if is_leader_honest
+                    && attacker.get_own_topic(&message).is_some()
+                    && parameters.prover_delay_ms > 0
+                    && self.proof_count > parameters.undelayed_proof_count =>
+            {
+                return;
+            }
             Message::Report(_) => !is_leader_honest,
             Message::Notice(_) => parameters.sends_equal_reports > 0,
             Message::Proof(_) | Message::Batches(_) | Message::WatchedReport { .. } => {
