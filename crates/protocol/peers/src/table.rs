@@ -1,10 +1,12 @@
-//! Each validator's link state, ban, pause, capacity hint and site.
+//! Each validator's link state, ban, pause, probation and published values.
 
 use silverbrook_types::{AvailablePeers, ValidatorIndex};
 
 /// The duration of a peer's first ban. Each further one is twice as long, up to [`MAX_BAN_MS`].
 pub const FIRST_BAN_MS: u64 = 600_000;
 pub const MAX_BAN_MS: u64 = FIRST_BAN_MS << 7;
+/// A peer is not prompt for this long after a pause of its link.
+const PROBATION_MS: u64 = 60_000;
 
 /// The replica owns the table, and other services read a copy. Queries take no time, so a copy needs
 /// no clock: the owner calls [`Self::remove_expired_penalties`].
@@ -25,6 +27,8 @@ struct PeerRecord {
     banned_until_ms: Option<u64>,
     last_ban_duration_ms: u64,
     paused_until_ms: Option<u64>,
+    probation_until_ms: Option<u64>,
+    is_trailing: bool,
     capacity_hint: u16,
     site: u32,
 }
@@ -55,6 +59,13 @@ impl PeerTable {
             && self.get_record(validator).paused_until_ms.is_none()
     }
 
+    /// Whether `validator` is fit for work on which others wait: it is usable, does not say that it
+    /// trails, and has not overdrawn its budget recently.
+    pub fn is_prompt(&self, validator: ValidatorIndex) -> bool {
+        let record = self.get_record(validator);
+        self.is_usable(validator) && !record.is_trailing && record.probation_until_ms.is_none()
+    }
+
     /// The usable validators, for listing and sampling.
     pub fn usable(&self) -> &AvailablePeers {
         &self.usable
@@ -80,6 +91,10 @@ impl PeerTable {
 
     pub fn set_site(&mut self, validator: ValidatorIndex, site: u32) {
         self.update_record(validator, |record| record.site = site);
+    }
+
+    pub fn set_trailing(&mut self, validator: ValidatorIndex, is_trailing: bool) {
+        self.update_record(validator, |record| record.is_trailing = is_trailing);
     }
 
     pub fn set_connected(&mut self, peer: ValidatorIndex, is_connected: bool) {
@@ -114,6 +129,13 @@ impl PeerTable {
         }
     }
 
+    /// `peer` has overdrawn its budget until `pause_end_ms`. Its pauses at other validators end at other times.
+    pub fn start_probation(&mut self, peer: ValidatorIndex, pause_end_ms: u64) {
+        let until_ms = pause_end_ms.saturating_add(PROBATION_MS);
+        self.update_record(peer, |record| record.probation_until_ms = Some(until_ms));
+        self.next_expiry_ms = Some(self.next_expiry_ms.unwrap_or(until_ms).min(until_ms));
+    }
+
     /// Takes over from the previous epoch's table the bans of the validators that continue.
     pub fn copy_bans(&mut self, previous: &Self, is_continuing: impl Fn(&ValidatorIndex) -> bool) {
         for validator in (0..self.records.len() as u16).map(ValidatorIndex).filter(is_continuing) {
@@ -127,7 +149,7 @@ impl PeerTable {
         self.update_next_expiry();
     }
 
-    /// Takes constant time unless a ban or a pause has expired.
+    /// Takes constant time unless a ban, a pause or a probation has expired.
     pub fn remove_expired_penalties(&mut self, now_ms: u64) {
         if self.next_expiry_ms.is_none_or(|expiry_ms| now_ms < expiry_ms) {
             return;
@@ -136,6 +158,7 @@ impl PeerTable {
             self.update_record(ValidatorIndex(index as u16), |record| {
                 record.banned_until_ms.take_if(|expiry_ms| *expiry_ms <= now_ms);
                 record.paused_until_ms.take_if(|expiry_ms| *expiry_ms <= now_ms);
+                record.probation_until_ms.take_if(|expiry_ms| *expiry_ms <= now_ms);
             });
         }
         self.update_next_expiry();
@@ -156,7 +179,9 @@ impl PeerTable {
         self.next_expiry_ms = self
             .records
             .iter()
-            .flat_map(|record| [record.banned_until_ms, record.paused_until_ms])
+            .flat_map(|record| {
+                [record.banned_until_ms, record.paused_until_ms, record.probation_until_ms]
+            })
             .flatten()
             .min();
     }
@@ -192,6 +217,19 @@ mod tests {
         for (now_ms, expected) in [(2999, false), (3000, true)] {
             table.remove_expired_penalties(now_ms);
             assert_eq!((table.usable().contains(PEER), table.is_banned(PEER)), (expected, false));
+        }
+    }
+
+    #[test]
+    fn usable_peer_is_not_prompt_while_it_trails_or_is_on_probation() {
+        let mut table = PeerTable::new(OWN, 4);
+        [PEER, OTHER_PEER].into_iter().for_each(|peer| table.set_connected(peer, true));
+        table.start_probation(PEER, 500);
+        table.set_trailing(OTHER_PEER, true);
+        for (now_ms, expected) in [(60_499, [false, false]), (60_500, [true, false])] {
+            table.remove_expired_penalties(now_ms);
+            assert_eq!([PEER, OTHER_PEER].map(|peer| table.is_prompt(peer)), expected);
+            assert_eq!(table.usable().as_slice(), [PEER, OTHER_PEER]);
         }
     }
 

@@ -86,6 +86,7 @@ impl Config {
         Profile {
             prover_thread_count,
             is_prover_warm: false,
+            is_trailing: false,
             leader_timeout_ms: self.leader_timeout_ms as u32,
             batch_interval_ms: self.batch_interval_ms as u32,
             min_batch_interval_ms: 0,

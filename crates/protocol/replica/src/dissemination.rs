@@ -40,7 +40,7 @@ pub struct Dissemination {
     relayed_term: Term,
     /// The term of the last own proof that was broadcast.
     proved_term: Term,
-    /// The leader's last delegation to this validator, and the slow voters.
+    /// The leader's last delegation to this validator, and the peers that are not to relay.
     delegation: Option<(Signed<Delegation>, SignerSet)>,
     missed_shards: MissedShards,
     batch_puller: Puller,
@@ -156,8 +156,8 @@ impl Dissemination {
     }
 
     /// `delegation` has the leader's valid signature.
-    pub fn handle_delegation(&mut self, delegation: Signed<Delegation>, slow_voters: SignerSet) {
-        self.delegation = Some((delegation, slow_voters));
+    pub fn handle_delegation(&mut self, delegation: Signed<Delegation>, spared: SignerSet) {
+        self.delegation = Some((delegation, spared));
     }
 
     /// Broadcasts this validator's `proof` if the leader has delegated that (rule B6), and returns whether it has.
@@ -171,10 +171,10 @@ impl Dissemination {
             delegation.value.height == proof.value.transition.height
                 && is_current(view, delegation.value.get_topic())
         };
-        let Some((delegation, slow_voters)) = self.delegation.take_if(is_matching) else {
+        let Some((delegation, spared)) = self.delegation.take_if(is_matching) else {
             return false;
         };
-        let describe_peer = |index| view.describe_receiver(index, &slow_voters);
+        let describe_peer = |index| view.describe_receiver(index, &spared);
         let outgoing = self.broadcaster.route_delegated(delegation, encode(proof), describe_peer);
         let Some(outgoing) = outgoing else { return false };
         announce_term(view, &mut self.proved_term, view.peers.usable().as_slice(), outbox);

@@ -84,10 +84,10 @@ pub enum Message {
         term: Term,
         batch: BatchRef,
     },
-    /// Precedes an `Assignment` whose prover is to broadcast the proof, with no slow voter as a relay.
+    /// Precedes an `Assignment` whose prover is to broadcast the proof, with none of `spared` as a relay.
     Delegation {
         delegation: Signed<Delegation>,
-        slow_voters: SignerSet,
+        spared: SignerSet,
     },
 }
 

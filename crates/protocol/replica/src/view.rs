@@ -42,8 +42,8 @@ impl SharedState {
     }
 
     /// Rules B1 and O6: the site of `index`, and whether it may relay.
-    pub fn describe_receiver(&self, index: ValidatorIndex, slow_voters: &SignerSet) -> Receiver {
-        let is_usable = self.peers.is_usable(index) && !slow_voters.contains(index);
+    pub fn describe_receiver(&self, index: ValidatorIndex, spared: &SignerSet) -> Receiver {
+        let is_usable = self.peers.is_prompt(index) && !spared.contains(index);
         Receiver { index, site: self.peers.get_site(index), is_usable }
     }
 

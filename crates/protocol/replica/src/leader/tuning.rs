@@ -38,6 +38,8 @@ pub struct PacingTuning {
     /// B2: the shortest and the longest period of the full code.
     pub min_full_code_ms: u64,
     pub max_full_code_ms: u64,
+    /// B2: the backoff of that period falls fourfold in this time, and a new leader inherits a loss for as long.
+    pub loss_memory_ms: u64,
     /// B6: the leader repeats a delegated proof whose ordered batch has no certificate after this share of `B`.
     pub delegation_timeout_percent: u64,
     /// V3: the provers of one attempt get copies of this many operations in all, and at least one copy.
@@ -64,8 +66,9 @@ impl Default for PacingTuning {
             trailing_delay_factor: 2,
             loss_percent: 10,
             loss_window_ms: 250,
-            min_full_code_ms: 4000,
+            min_full_code_ms: 500,
             max_full_code_ms: 60_000,
+            loss_memory_ms: 4000,
             delegation_timeout_percent: 25,
             max_copied_operations: 8192,
         }

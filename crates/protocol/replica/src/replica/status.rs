@@ -85,7 +85,7 @@ impl Replica {
                 silverbrook_consensus::Phase::Active => Phase::Active,
             },
             is_ready: self.is_ready(),
-            is_trailing: self.is_trailing,
+            is_trailing: self.gossip.profiles().own().is_trailing,
             term: self.shared.consensus.get_term(),
             leader: self.shared.consensus.get_leader(0),
             leader_timeout_ms: self.shared.settings.leader_timeout_ms,
@@ -130,8 +130,8 @@ impl Replica {
     /// Weaker than readiness, because a certified height that has lost its proof needs a new one.
     pub(super) fn can_prove(&self) -> bool {
         // Rule O6. A small committee may have no other prover.
-        let is_spared =
-            self.is_trailing && self.shared.context.committee.size() >= LARGE_COMMITTEE_SIZE;
+        let is_spared = self.gossip.profiles().own().is_trailing
+            && self.shared.context.committee.size() >= LARGE_COMMITTEE_SIZE;
         !is_spared
             && self.boot_height.is_some_and(|height| self.shared.batches.get_tip().height >= height)
     }

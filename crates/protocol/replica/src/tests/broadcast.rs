@@ -77,25 +77,31 @@ fn b2_widespread_loss_raises_the_redundancy_once_and_temporarily() {
     let rises = (0..400)
         .filter(|&index| controller.record_report(create_time(0), ValidatorIndex(index), 400));
     assert_eq!(rises.collect::<Vec<_>>(), [40]);
-    let actual = [59_999, 60_000].map(|time_ms| controller.get_redundancy(create_time(time_ms)));
+    let actual = [499, 500].map(|time_ms| controller.get_redundancy(create_time(time_ms)));
     assert_eq!(actual, [Redundancy::Full, Redundancy::Low]);
 }
 
-#[test]
-fn b2_full_redundancy_ends_early_only_once_and_if_many_peers_are_unusable() {
-    let mut controller = RedundancyController::new(Default::default());
-    let losses = [(0, 267), (5000, 267), (125_000, 400), (245_000, 267)];
-    let periods_ms = losses.map(|(start_ms, usable_count)| {
+/// The periods of the full code after losses, each of which follows that much time of the light code.
+fn list_full_periods_ms<const N: usize>(gaps_ms: [u64; N]) -> [u64; N] {
+    let (mut controller, mut now_ms) = (RedundancyController::new(Default::default()), 0);
+    gaps_ms.map(|gap_ms| {
+        let start_ms = now_ms + gap_ms;
         for index in 0..41 {
             controller.record_report(create_time(start_ms), ValidatorIndex(index), 400);
         }
-        (0..).find(|elapsed_ms| {
-            let now = create_time(start_ms + elapsed_ms);
-            controller.observe_links(now, usable_count, 400);
-            controller.get_redundancy(now) == Redundancy::Low
-        })
-    });
-    assert_eq!(periods_ms, [4000, 60_000, 60_000, 4000].map(Some));
+        now_ms = start_ms;
+        while controller.get_redundancy(create_time(now_ms)) == Redundancy::Full {
+            now_ms += 1;
+        }
+        now_ms - start_ms
+    })
+}
+
+#[test]
+fn b2_full_redundancy_is_brief_after_rare_losses_and_backs_off_if_they_recur() {
+    assert_eq!(list_full_periods_ms([6000; 4]), [500; 4]);
+    assert_eq!(list_full_periods_ms([200; 5]), [500, 4000, 32_000, 60_000, 60_000]);
+    assert_eq!(list_full_periods_ms([0, 0, 0, 0, 20_000]), [500, 4000, 32_000, 60_000, 500]);
 }
 
 #[test]

@@ -47,6 +47,7 @@ fn create_profile(prover_thread_count: u16) -> Profile {
     Profile {
         prover_thread_count,
         is_prover_warm: true,
+        is_trailing: false,
         leader_timeout_ms: 1000,
         batch_interval_ms: 60,
         min_batch_interval_ms: 0,

@@ -163,6 +163,7 @@ impl Strategy for Colluding {
                 leader_timeout_ms: claimed_ms,
                 batch_interval_ms: claimed_ms,
                 min_batch_interval_ms: claimed_ms,
+                is_trailing: false,
             };
             if !std::mem::replace(&mut self.has_published_profile, true) {
                 to = attacker.context.committee.validators().collect();
