@@ -27,6 +27,7 @@ const SAMPLE_INTERVAL_BYTES: usize = 256 << 10;
 const MIN_SAMPLED_BYTES: usize = 4 << 10;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
+#[expect(clippy::large_enum_variant, reason = "an output is moved once; boxing would allocate")]
 pub enum BroadcastOutput {
     Send { to: Vec<ValidatorIndex>, message: BroadcastMessage },
     Deliver { origin: ValidatorIndex, topic: Topic, payload: IncomingPayload },

@@ -50,6 +50,7 @@ pub struct Delegation {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[expect(clippy::large_enum_variant, reason = "most messages are shards; boxing would allocate")]
 pub enum BroadcastMessage {
     /// A whole payload from its origin, which the link authenticates.
     Direct {

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use silverbrook_types::{Height, Time, ValidatorIndex};
+use silverbrook_types::{BatchId, BatchRef, Height, Time, ValidatorIndex};
 
 use crate::PacingTuning;
 
@@ -15,7 +15,7 @@ const BACKOFF_FACTOR: f64 = 4.0;
 const RECOVERY_FACTOR: f64 = 1.05;
 
 pub struct Delegations {
-    timeout_percent: u64,
+    tuning: PacingTuning,
     /// A height is delegated at most once.
     last_height: Height,
     /// The delegated heights without a certificate.
@@ -24,11 +24,14 @@ pub struct Delegations {
 }
 
 struct PendingDelegation {
+    id: BatchId,
     prover: ValidatorIndex,
-    /// Whether the leader has verified this prover's proof.
-    is_proved: bool,
-    /// Since when the batch has been both proved and ordered.
-    start_ms: Option<u64>,
+    /// Whether the prover has sent its proof to the leader.
+    has_answered: bool,
+    /// Since when the leader has held a verified proof of any prover.
+    proved_ms: Option<u64>,
+    /// Since when the batch has also been ordered, and the lowest without a certificate.
+    lowest_ms: Option<u64>,
 }
 
 #[derive(Default)]
@@ -38,32 +41,42 @@ struct Suspension {
 }
 
 impl Delegations {
-    pub fn new(tuning: &PacingTuning) -> Self {
-        Self {
-            timeout_percent: tuning.delegation_timeout_percent,
-            last_height: Height(0),
-            pending: BTreeMap::new(),
-            suspensions: BTreeMap::new(),
-        }
+    pub fn new(tuning: PacingTuning) -> Self {
+        let (pending, suspensions) = Default::default();
+        Self { tuning, last_height: Height(0), pending, suspensions }
     }
 
-    /// Returns whether `prover` is to broadcast its proof of `height`.
-    pub fn try_delegate(&mut self, now: Time, height: Height, prover: ValidatorIndex) -> bool {
+    /// Returns whether `prover` is to broadcast its proof of `batch`. A retry ends the delegation.
+    pub fn try_delegate(&mut self, now: Time, batch: BatchRef, prover: ValidatorIndex) -> bool {
+        self.pending.remove(&batch.height);
         let end_ms = self.suspensions.get(&prover).map_or(0, |suspension| suspension.end_ms);
-        let is_delegated = height > self.last_height && now.monotonic_ms >= end_ms;
-        self.last_height = self.last_height.max(height);
+        let is_delegated = batch.height > self.last_height && now.monotonic_ms >= end_ms;
+        self.last_height = self.last_height.max(batch.height);
         if is_delegated {
-            self.pending
-                .insert(height, PendingDelegation { prover, is_proved: false, start_ms: None });
+            let (has_answered, proved_ms, lowest_ms) = Default::default();
+            let pending =
+                PendingDelegation { id: batch.id, prover, has_answered, proved_ms, lowest_ms };
+            self.pending.insert(batch.height, pending);
         }
         is_delegated
     }
 
-    /// The leader has verified a proof of `signer`. Returns whether that prover broadcasts it.
-    pub fn record_proof(&mut self, height: Height, signer: ValidatorIndex) -> bool {
-        let pending = self.pending.remove(&height).filter(|pending| pending.prover == signer);
-        let proved = pending.map(|pending| PendingDelegation { is_proved: true, ..pending });
-        proved.map(|proved| self.pending.insert(height, proved)).is_some()
+    pub fn record_answer(&mut self, sender: ValidatorIndex, id: BatchId) {
+        for pending in self.pending.values_mut() {
+            pending.has_answered |= (pending.prover, pending.id) == (sender, id);
+        }
+    }
+
+    /// The leader has verified a proof of `height`. Returns whether it leaves the broadcast to a prover.
+    pub fn record_proof(&mut self, now: Time, height: Height) -> bool {
+        let pending = self.pending.get_mut(&height);
+        pending.map(|pending| pending.proved_ms = Some(now.monotonic_ms)).is_some()
+    }
+
+    /// The batches whose delegates have not answered, and so must not be withdrawn.
+    pub fn iterate_awaited(&self) -> impl Iterator<Item = BatchRef> {
+        let awaited = self.pending.iter().filter(|(_, pending)| !pending.has_answered);
+        awaited.map(|(&height, pending)| BatchRef { height, id: pending.id })
     }
 
     /// After a loss, which any of the provers may have caused, the leader broadcasts all proofs again.
@@ -73,28 +86,38 @@ impl Delegations {
         }
     }
 
-    /// The heights whose proofs the leader is to broadcast now.
+    /// The heights whose proofs the leader is to broadcast after all, as soon as it holds them.
     pub fn take_expired(
         &mut self,
         now: Time,
         (certified_height, ordered_height): (Height, Height),
         batch_latency_ms: u64,
+        is_usable: impl Fn(ValidatorIndex) -> bool,
     ) -> Vec<Height> {
         for (_, pending) in self.pending.extract_if(..=certified_height, |_, _| true) {
             let suspension = self.suspensions.get_mut(&pending.prover);
             suspension.into_iter().for_each(|it| it.duration_ms /= RECOVERY_FACTOR);
         }
-        let timeout_ms = batch_latency_ms * self.timeout_percent / 100;
-        let expired = self.pending.extract_if(..=ordered_height, |_, pending| {
-            pending.is_proved
-                && now.since(*pending.start_ms.get_or_insert(now.monotonic_ms)) >= timeout_ms
+        let [grace_ms, timeout_ms] =
+            [self.tuning.delegation_grace_percent, self.tuning.delegation_timeout_percent]
+                .map(|percent| batch_latency_ms * percent / 100);
+        // A voter needs all earlier proofs, so only the lowest height shows a fault. Certificates that
+        // are late but keep coming restart the timer, and so cause no further load.
+        let lowest = (self.pending.get_mut(&certified_height.next()))
+            .filter(|lowest| lowest.proved_ms.is_some() && certified_height < ordered_height);
+        let failed_prover = lowest.and_then(|lowest| {
+            let start_ms = *lowest.lowest_ms.get_or_insert(now.monotonic_ms);
+            (now.since(start_ms) >= timeout_ms).then_some(lowest.prover)
         });
-        let expired: Vec<_> = expired.collect();
-        // A voter needs all earlier proofs, so only the lowest height shows a fault.
-        if let Some((_, lowest)) = expired.first().filter(|it| it.0 == certified_height.next()) {
-            self.suspend_prover(now, lowest.prover);
-        }
-        expired.into_iter().map(|(height, _)| height).collect()
+        failed_prover.inspect(|&prover| self.suspend_prover(now, prover));
+        let expired = self.pending.extract_if(.., |_, pending| {
+            let is_overtaken =
+                pending.proved_ms.is_some_and(|time_ms| now.since(time_ms) >= grace_ms);
+            is_overtaken && !pending.has_answered
+                || Some(pending.prover) == failed_prover
+                || !is_usable(pending.prover)
+        });
+        expired.map(|(height, _)| height).collect()
     }
 
     fn suspend_prover(&mut self, now: Time, prover: ValidatorIndex) {

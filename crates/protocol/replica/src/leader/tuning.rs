@@ -40,7 +40,9 @@ pub struct PacingTuning {
     pub max_full_code_ms: u64,
     /// B2: the backoff of that period falls fourfold in this time, and a new leader inherits a loss for as long.
     pub loss_memory_ms: u64,
-    /// B6: the leader repeats a delegated proof whose ordered batch has no certificate after this share of `B`.
+    /// B6: the shares of `B` for which the leader waits for a delegate that another prover has overtaken,
+    /// and for the certificate of a delegated proof.
+    pub delegation_grace_percent: u64,
     pub delegation_timeout_percent: u64,
     /// V3: the provers of one attempt get copies of this many operations in all, and at least one copy.
     pub max_copied_operations: usize,
@@ -69,6 +71,7 @@ impl Default for PacingTuning {
             min_full_code_ms: 500,
             max_full_code_ms: 60_000,
             loss_memory_ms: 4000,
+            delegation_grace_percent: 5,
             delegation_timeout_percent: 25,
             max_copied_operations: 8192,
         }

@@ -1,13 +1,14 @@
 use silverbrook_types::{Height, ValidatorIndex};
 
-use super::create_time;
+use super::{create_batch_ref, create_time};
 use crate::PacingTuning;
 use crate::leader::delegations::Delegations;
 
 const PROVER: ValidatorIndex = ValidatorIndex(1);
 const OTHER_PROVER: ValidatorIndex = ValidatorIndex(2);
+const BANNED_PROVER: ValidatorIndex = ValidatorIndex(3);
 
-/// The timeout is 250 ms.
+/// The grace period is 50 ms, and the timeout 250 ms.
 fn take_expired(
     delegations: &mut Delegations,
     now_ms: u64,
@@ -15,7 +16,8 @@ fn take_expired(
     ordered: u64,
 ) -> Vec<u64> {
     let heights = (Height(certified), Height(ordered));
-    let expired = delegations.take_expired(create_time(now_ms), heights, 1000);
+    let expired = delegations
+        .take_expired(create_time(now_ms), heights, 1000, |prover| prover != BANNED_PROVER);
     expired.into_iter().map(|height| height.0).collect()
 }
 
@@ -25,37 +27,53 @@ fn delegate_and_prove(
     height: u64,
     prover: ValidatorIndex,
 ) -> bool {
-    delegations.try_delegate(create_time(now_ms), Height(height), prover)
-        && delegations.record_proof(Height(height), prover)
+    let (now, batch) = (create_time(now_ms), create_batch_ref(height));
+    delegations.try_delegate(now, batch, prover);
+    delegations.record_answer(prover, batch.id);
+    delegations.record_proof(now, batch.height)
 }
 
 #[test]
-fn b6_height_has_one_delegate_and_the_leader_broadcasts_any_other_proof() {
-    let mut delegations = Delegations::new(&PacingTuning::default());
-    assert!(delegations.try_delegate(create_time(0), Height(1), PROVER));
-    assert!(!delegations.try_delegate(create_time(0), Height(1), OTHER_PROVER));
-    assert!(!delegations.record_proof(Height(1), OTHER_PROVER));
-    for now_ms in [0, 1000] {
-        assert_eq!(take_expired(&mut delegations, now_ms, 0, 1), [0; 0]);
+fn b6_leader_takes_over_from_an_overtaken_delegate_after_the_grace_period_and_from_a_banned_one_at_once()
+ {
+    let mut delegations = Delegations::new(PacingTuning::default());
+    assert!(delegations.try_delegate(create_time(0), create_batch_ref(1), PROVER));
+    assert!(delegate_and_prove(&mut delegations, 0, 2, BANNED_PROVER));
+    delegations.record_answer(OTHER_PROVER, create_batch_ref(1).id);
+    assert!(delegations.record_proof(create_time(0), Height(1)));
+    assert!(delegations.iterate_awaited().eq([create_batch_ref(1)]));
+    for (now_ms, expected) in [(0, &[2][..]), (49, &[]), (50, &[1])] {
+        assert_eq!(take_expired(&mut delegations, now_ms, 0, 2), expected);
     }
 }
 
 #[test]
-fn b6_timeout_starts_once_the_batch_is_ordered_and_suspends_only_the_lowest_prover() {
-    let mut delegations = Delegations::new(&PacingTuning::default());
+fn b6_leader_broadcasts_the_proof_of_a_retry() {
+    let mut delegations = Delegations::new(PacingTuning::default());
+    assert!(delegations.try_delegate(create_time(0), create_batch_ref(1), PROVER));
+    assert!(!delegate_and_prove(&mut delegations, 300, 1, OTHER_PROVER));
+}
+
+#[test]
+fn b6_timeout_starts_once_the_batch_is_ordered_and_the_lowest_and_affects_only_its_prover() {
+    let mut delegations = Delegations::new(PacingTuning::default());
     assert!(delegate_and_prove(&mut delegations, 0, 1, PROVER));
     assert!(delegate_and_prove(&mut delegations, 0, 2, OTHER_PROVER));
-    for (now_ms, ordered_height) in [(0, 0), (500, 2), (749, 2)] {
+    assert!(delegate_and_prove(&mut delegations, 0, 3, PROVER));
+    for (now_ms, ordered_height) in [(0, 0), (500, 3), (749, 3)] {
         assert_eq!(take_expired(&mut delegations, now_ms, 0, ordered_height), [0; 0]);
     }
-    assert_eq!(take_expired(&mut delegations, 750, 0, 2), [1, 2]);
-    assert!(!delegate_and_prove(&mut delegations, 750, 3, PROVER));
-    assert!(delegate_and_prove(&mut delegations, 750, 4, OTHER_PROVER));
+    assert_eq!(take_expired(&mut delegations, 750, 0, 3), [1, 3]);
+    assert!(!delegate_and_prove(&mut delegations, 750, 4, PROVER));
+    assert!(delegate_and_prove(&mut delegations, 750, 5, OTHER_PROVER));
+    for (now_ms, expected) in [(900, &[][..]), (1149, &[]), (1150, &[2, 5])] {
+        assert_eq!(take_expired(&mut delegations, now_ms, 1, 3), expected);
+    }
 }
 
 #[test]
 fn b6_prover_that_always_withholds_is_delegated_to_a_logarithmic_number_of_times() {
-    let mut delegations = Delegations::new(&PacingTuning::default());
+    let mut delegations = Delegations::new(PacingTuning::default());
     let mut delegated_count = 0;
     for height in 1..=3600 {
         let now_ms = 1000 * height;
