@@ -23,8 +23,25 @@ members while keeping later removals could leave one faulty member as the whole 
 A seal on a branch that an earlier restart has discarded cannot be appended. For it, the restart revokes each transfer key that the branch has retired.
 
 Wrong guess: that the branch with the most changes is the best one. In a model-made test, a member that was absent from a first restart had two dropped rotations. They displaced a later freeze
-in the second restart, and the frozen member paid. The model check missed it, because it checks only transfer keys. Branches now rank by the last restart before a change, and then by their number of changes.
+in the second restart, and the frozen member paid. The model check missed it, because it checked only transfer keys. Branches now rank by the last restart before a change, and then by their number of changes.
 Ranking by the last restart alone would prefer a restart that kept one seal to the original chain with two. Freezing every member that another branch has frozen was rejected: a stale record would undo a later `--unfreeze` in each restart.
+
+## A restart from a replaced branch
+
+With only transfer keys in its ground truth, and two disasters, the model check missed that a restart from a backup of a replaced branch undid every other change since.
+It now tracks five fields of each record through three disasters, with freezes, removals and notices. The earlier code failed 11 of 200 seeds, in all five fields. The present one passes 2,000.
+
+| Option | Verdict |
+| --- | --- |
+| Kept seals may start at the epoch where the branches part | Rejected. A quorum of keys that were retired long ago could then take over the ledger, also for readers who know their retirement |
+| The same, only if they pass through the current keys | Sound, but it fails exactly where both branches have changes, so it needs the last option too |
+| Replay each member's signed changes on the other branch | Rejected. A claimed notice needs the timestamps of its seals, and the sequence numbers of two branches conflict |
+| Repeat what only takes authority away, and refuse the rest | Chosen. It changes no format and no reader |
+
+The refusal needs an override, because the replaced branch may hold the only remaining state. The override names the members, and covers no transfer key or freeze.
+A stale record cannot repeat a freeze in every later restart, because only a branch without a later restart counts.
+
+Reading the code for this showed two more faults: the retired transfer key of a frozen member returned with its unfreezing, and seals that an earlier restart had kept were not offered as a continuation of their own branch.
 
 ## Later members
 
@@ -48,6 +65,6 @@ disaster that loses `data_dir`. Only a marker on the volume itself, which no aut
 
 ## The model check
 
-`model_check/recovery` builds chains with real keys, loses disks twice, and lets the adversary choose the proposer, its inputs and the approvers. It calls
+`model_check/recovery` builds chains with real keys, loses disks three times, and lets the adversary choose the proposer, its inputs and the approvers. It calls
 `create_draft`, `decide_approval` and `decide_installation`, and checks the resulting chain against the ground truth. Three planted bugs are tests.
 Two changes of the production code by hand also failed it within its 200 seeds: revoking only revoked and not rotated keys, and accepting `f` intact approvals.

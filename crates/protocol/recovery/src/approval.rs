@@ -1,17 +1,16 @@
 //! Whether a member approves a restart (rules D3, D4 and D8).
 
-use silverbrook_types::{Action, Ed25519PublicKey, Epoch, FinalityHeader, Height, MemberIndex};
+use silverbrook_types::{Action, Ed25519PublicKey, Epoch, FinalityHeader, MemberIndex};
 
 use crate::losses::check_losses;
 use crate::{
-    ApprovalTerms, ApprovedRestart, Evidence, Loss, LossCause, Losses, Refusal, Restart, Source,
-    check_key_changes,
+    ApprovalTerms, ApprovedRestart, Consent, Evidence, Loss, LossCause, Losses, Refusal, Restart,
+    Source, check_key_changes,
 };
 
 pub struct ApprovalRequest {
     pub member: MemberIndex,
-    /// The last height whose loss the member accepts.
-    pub discard_through: Option<Height>,
+    pub consent: Consent,
     /// Whether this host has replaced one that may have approved the restart.
     pub may_have_lost_approval: bool,
     /// The identity keys whose secrets are on this host.
@@ -46,9 +45,9 @@ pub fn decide_approval(
     let kept_seal = (restart.kept_seals.last())
         .map(|link| Loss { height: link.header().height, cause: LossCause::KeptSeal });
     let (discard_through, now_ms) =
-        (request.discard_through, history.compute_start_ms(request.unix_ms));
+        (request.consent.discard_through, history.compute_start_ms(request.unix_ms));
     let accepted_losses = check_losses(restart, evidence, kept_seal, discard_through, now_ms)?;
-    check_key_changes(restart, &chains)?;
+    check_key_changes(restart, &chains, &request.consent)?;
     restart.check_times(request.unix_ms)?;
 
     let mut approved_restarts = evidence.approved_restarts.clone();

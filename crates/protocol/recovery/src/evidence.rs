@@ -5,7 +5,8 @@ use std::path::PathBuf;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use silverbrook_types::{
-    Digest, Epoch, EpochHistory, FinalityCertificate, FinalityHeader, Height, VotingEvidence,
+    Digest, Epoch, EpochHistory, FinalityCertificate, FinalityHeader, Height, MemberIndex,
+    VotingEvidence,
 };
 
 use crate::KeptHistory;
@@ -20,6 +21,15 @@ pub struct Evidence {
     pub omitted_archive_heights: BTreeMap<Digest, Height>,
     /// Oldest first.
     pub approved_restarts: Vec<ApprovedRestart>,
+}
+
+/// What the member accepts that a restart loses.
+#[derive(Clone, Debug, Default)]
+pub struct Consent {
+    /// The last height that may be lost.
+    pub discard_through: Option<Height>,
+    /// The members whose changes may be undone, if no restart from this history can keep them.
+    pub undone_members: Vec<MemberIndex>,
 }
 
 /// The contents of the stopped validator's `data_dir`.

@@ -3,7 +3,7 @@
 use silverbrook_types::{Epoch, Height, compute_quorum};
 
 use crate::losses::check_losses;
-use crate::{Evidence, Losses, Refusal, Restart, Source, check_key_changes};
+use crate::{Consent, Evidence, Losses, Refusal, Restart, Source, check_key_changes};
 
 /// What `data_dir` keeps. All else must be moved out of use before the restart is stored.
 pub struct Installation {
@@ -17,7 +17,7 @@ pub fn decide_installation(
     restart: &Restart,
     mut evidence: Evidence,
     intact_count: usize,
-    discard_through: Option<Height>,
+    consent: &Consent,
     unix_ms: u64,
 ) -> Result<Installation, Refusal> {
     // What a source has verified after this restart is no loss.
@@ -29,10 +29,10 @@ pub fn decide_installation(
     let (history, disk) = (&restart.history, &evidence.disk);
     let header = history.get_last_header();
     let now_ms = if is_in_force { header.timestamp_ms } else { history.compute_start_ms(unix_ms) };
-    let accepted_losses = check_losses(restart, &evidence, None, discard_through, now_ms)?;
+    let accepted_losses = check_losses(restart, &evidence, None, consent.discard_through, now_ms)?;
     // Release 3's approvals have neither statement, and a refusal would not undo a restart in force.
     if restart.proposal.keeps_membership() && !is_in_force {
-        check_key_changes(restart, &evidence.list_chains())?;
+        check_key_changes(restart, &evidence.list_chains(), consent)?;
         check_validators_are_known(restart, intact_count)?;
     }
 

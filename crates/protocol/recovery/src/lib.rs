@@ -3,7 +3,8 @@
 //!
 //! Invariants: nothing here performs I/O or reads a clock; every height in a member's [`Evidence`] is
 //! kept, or is covered by its consent; no transfer key that this evidence shows as retired is in force
-//! after a restart that the member has approved.
+//! after a restart that the member has approved; no other change of a member that was in force at the halt
+//! is undone without consent.
 #![deny(clippy::unwrap_used, clippy::panic)]
 
 mod approval;
@@ -19,7 +20,8 @@ mod time_repair;
 pub use approval::{ApprovalDecision, ApprovalRequest, decide_approval};
 pub use draft::{DraftRequest, add_validator_keys, create_draft};
 pub use evidence::{
-    ApprovalTerms, ApprovedRestart, DiskEvidence, Evidence, KnownChain, KnownHeader, Source,
+    ApprovalTerms, ApprovedRestart, Consent, DiskEvidence, Evidence, KnownChain, KnownHeader,
+    Source,
 };
 pub use installation::{Installation, decide_installation};
 pub use losses::{Loss, LossCause, Losses};

@@ -51,6 +51,14 @@ pub enum Refusal {
     )]
     OmittedKeyChanges(Vec<KnownChain>),
     #[error(
+        "the restart would undo a removal, or a change of the admin or validator key, of the members {members}. \
+         That happens if it is proposed from a branch that a later restart has \
+         replaced. Restore a backup of the latest branch, or from before the branches part, and propose \
+         from there. If there is none, give `--undo-changes-of {members}`, and repeat those changes at once",
+        members = .0.iter().join(",")
+    )]
+    UndoneChanges(Vec<MemberIndex>),
+    #[error(
         "the member has since approved the restart {digest}, after height {height}, which supersedes \
          this one; use that change file, or propose again"
     )]

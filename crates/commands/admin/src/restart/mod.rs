@@ -13,12 +13,12 @@ use silverbrook_cli_support::session::Session;
 use silverbrook_client::get_unix_time_ms;
 use silverbrook_node::{load_validator_keys, prepare_voting, read_identity_keys};
 use silverbrook_recovery::{
-    ApprovalDecision, ApprovalRequest, Installation, Losses, Refusal, Restart, check_key_changes,
-    decide_approval, decide_installation,
+    ApprovalDecision, ApprovalRequest, Consent, Installation, Losses, Refusal, Restart,
+    check_key_changes, decide_approval, decide_installation,
 };
 use silverbrook_storage::{ApprovalEvidence, Options, Storage, StoredLedger};
 use silverbrook_types::{
-    Epoch, EpochDescriptor, EpochHistory, Height, RESTART_WAIT_ADVICE, ValidatorIndex,
+    Epoch, EpochDescriptor, EpochHistory, Height, MemberIndex, RESTART_WAIT_ADVICE, ValidatorIndex,
 };
 
 pub(crate) use self::draft::{Draft, DraftArguments};
@@ -37,6 +37,9 @@ pub(crate) struct RestartArguments {
     /// For a restart: accept the loss of the saved heights up to this one, which no validator, backup or archive has
     #[arg(long, value_name = "HEIGHT", requires = "config")]
     discard_through: Option<Height>,
+    /// For a restart from a replaced branch: accept that it undoes the removals and key changes of these members, such as 1,3
+    #[arg(long, value_name = "LIST", value_delimiter = ',', requires = "config")]
+    undo_changes_of: Vec<MemberIndex>,
 }
 
 /// One member's step of a restart.
@@ -44,7 +47,7 @@ pub(crate) struct RestartStep<'a> {
     change: &'a ChangeFile,
     change_path: &'a Path,
     media: MemberMedia<'a>,
-    discard_through: Option<Height>,
+    consent: Consent,
 }
 
 impl RestartArguments {
@@ -55,7 +58,7 @@ impl RestartArguments {
         change_path: &'a Path,
         profile: Option<&'a Session>,
     ) -> Result<Option<RestartStep<'a>>, InputError> {
-        let Self { config, discard_through } = self;
+        let Self { config, discard_through, undo_changes_of } = self;
         ensure_input!(
             change.proposal.find_restart().is_some() == config.is_some(),
             "give --config with the validator's node.toml for a restart, and for no other change"
@@ -64,7 +67,10 @@ impl RestartArguments {
             change,
             change_path,
             media: MemberMedia { config_path, profile, key_path: None },
-            discard_through: *discard_through,
+            consent: Consent {
+                discard_through: *discard_through,
+                undone_members: undo_changes_of.clone(),
+            },
         }))
     }
 }
@@ -84,7 +90,7 @@ impl RestartStep<'_> {
         let signer = approval.verify(change, &restart.membership.descriptor);
         if signer.is_err() {
             // The restart may lack the rotation that has installed this key.
-            check_key_changes(&restart, &media.read_chains(&config, &epochs)?)
+            check_key_changes(&restart, &media.read_chains(&config, &epochs)?, &self.consent)
                 .map_err(|refusal| self.explain_refusal(refusal))?;
         }
         let member = signer.with_input_context(key_path.display())?.member;
@@ -112,7 +118,7 @@ impl RestartStep<'_> {
         let evidence = validator.collect_evidence(index, &restart, media).await?;
         let request = ApprovalRequest {
             member,
-            discard_through: self.discard_through,
+            consent: self.consent.clone(),
             may_have_lost_approval: !is_first_approval
                 && RecoveryMarker::new(&config.key_file).exists(),
             identity_keys,
@@ -179,14 +185,9 @@ impl RestartStep<'_> {
                 .iter()
                 .filter(|&(&member, file)| file.has_intact_record(change, descriptor, member));
             let (intact_count, unix_ms) = (intact.count(), get_unix_time_ms());
-            let installation = decide_installation(
-                &restart,
-                evidence,
-                intact_count,
-                self.discard_through,
-                unix_ms,
-            )
-            .map_err(|refusal| self.explain_refusal(refusal))?;
+            let installation =
+                decide_installation(&restart, evidence, intact_count, &self.consent, unix_ms)
+                    .map_err(|refusal| self.explain_refusal(refusal))?;
             report_losses(&restart, &installation.accepted_losses);
             move_discarded_data(&mut validator, &restart, &installation)?;
         }

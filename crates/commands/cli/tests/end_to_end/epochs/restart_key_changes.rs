@@ -6,7 +6,7 @@ use serde_json::Value;
 
 use super::restart::{
     delete_data_directories, format_approval, format_config_path, format_installation,
-    format_proposal, install_restart_with, propose_restart, submit_proposal,
+    format_proposal, install_restart_with, propose_restart, submit_proposal, wait_for_height,
 };
 use super::restart_evidence::{
     complete_restart, halt_ledger, list_profile_caches, start_with_backup,
@@ -145,4 +145,52 @@ fn second_restart_prefers_the_changes_in_force_to_more_that_the_first_has_droppe
     assert_eq!(list_members(&workspace)[1], expected[1]);
     let transfer = format!("transfer {thief} --from 3 --to 7 --amount 5 --timeout 300");
     workspace.expect_error(2, &transfer, "key");
+}
+
+/// A restart replaces the branch of `replaced-backup`. A freeze and a rotation follow it.
+#[test]
+fn restart_from_a_replaced_branch_repeats_a_freeze_and_undoes_a_rotation_only_with_consent() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let (mut devnet, _) = start_with_backup(&workspace);
+    rotate_key(&workspace, 0, "transfer");
+    wait_for_height(&workspace, 0, submit_transfer(&workspace, 0, ""));
+    let config = format_config_path(0);
+    workspace.expect_json(0, &format!("backup create --config {config} --output replaced-backup"));
+    lose_later_heights(&workspace, &devnet);
+    propose_restart(&workspace, 0);
+    complete_restart(&workspace, &mut devnet, CONSENT);
+    submit_transfer(&workspace, 0, "");
+    apply_change(&workspace, "--freeze 2");
+    rotate_key(&workspace, 3, "admin");
+
+    (0..3).for_each(|_| drop(devnet.stop_restarted_validator()));
+    delete_data_directories(&devnet, &[0, 1, 2]);
+    for config in (0..3).map(format_config_path) {
+        workspace
+            .expect_json(0, &format!("backup restore --config {config} --backup replaced-backup"));
+    }
+    list_profile_caches(&workspace, &devnet).iter().for_each(|path| _ = fs::remove_file(path));
+    let name = format!("key-changes-{:.16}", devnet.get_genesis_root());
+    let [record, copy] = [3, 0].map(|member| format!("net/validator-{member}/{name}"));
+    fs::copy(workspace.get_path(&record), workspace.get_path(&copy)).unwrap();
+    propose_restart(&workspace, 0);
+    let approval = format!("{} {CONSENT}", format_approval(0));
+    for flags in ["", " --undo-changes-of 2"] {
+        workspace.expect_error(2, &format!("{approval}{flags}"), "give `--undo-changes-of 3`");
+    }
+    for index in 0..3 {
+        let approval = format!("{} {CONSENT} --undo-changes-of 3", format_approval(index));
+        workspace.expect_json(0, &approval);
+    }
+    for index in 0..3 {
+        assert!(install_restart_with(
+            &workspace,
+            index,
+            "--without-validator 3 --undo-changes-of 3"
+        ));
+        devnet.restart_validator(&workspace, index);
+    }
+
+    submit_transfer(&workspace, 0, "");
+    assert_eq!(list_members(&workspace)[2]["is_frozen"], true);
 }

@@ -1,20 +1,26 @@
-//! Rules D3, D8 and D9, as `silverbrook_recovery` decides them. A ledger with key changes and admissions
-//! loses disks twice, and restores stale backups. The adversary chooses the proposer, what it is told,
-//! and who approves. Each member consents to no more than its refusal names.
+//! Rules D3, D8 and D9, as `silverbrook_recovery` decides them. A ledger with every kind of change of its
+//! members loses disks three times, and restores stale backups, also of replaced branches. The adversary
+//! chooses the proposer, what it is told, and who approves. Each member consents to no more than its refusal names.
 
 mod ledger;
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use rayon::prelude::*;
 use silverbrook_recovery::*;
 use silverbrook_types::*;
 
-use self::ledger::{Ledger, Media, NOW_MS, Snapshot, create_restarted_snapshot};
+use self::ledger::{
+    Field, Ledger, Media, NOW_MS, Snapshot, create_restarted_snapshot, list_approvers,
+};
 
 const SEED_COUNT: u64 = 200;
+const DISASTER_COUNT: usize = 3;
+/// All proposals are within the lead that an approver's clock allows.
+const DISASTER_INTERVAL_MS: u64 = 15_000;
 const HOSTILE_ATTEMPT_COUNT: usize = 6;
 
 /// A planted bug.
@@ -31,6 +37,11 @@ enum Finding {
     HeightLostWithoutConsent,
     AdmissionLostWithoutConsent,
     RetiredKeySignsRequest,
+    RetiredKeyAwaitsUnfreeze,
+    /// No consent covers a transfer key or a freeze.
+    ChangeUndone(Field),
+    /// The operator's guide promises a restart that undoes nothing, from a backup of the latest branch.
+    NeedlessConsent,
     CooperatingMembersCannotRestart,
     // The others are no violations. They show that the executions reach each mechanism.
     KeptSeal,
@@ -38,6 +49,8 @@ enum Finding {
     RevocationByRestart,
     KeptArchivedHeight,
     RestartWithoutDeclaration,
+    RestartOfReplacedBranch,
+    ConsentToUndoneChange,
 }
 
 struct Execution {
@@ -58,6 +71,16 @@ struct Attempt {
 
 fn list_validators(snapshot: &Snapshot) -> Vec<ValidatorIndex> {
     snapshot.epochs.get_latest().committee.validators().collect()
+}
+
+fn create_history(base: &Snapshot) -> KeptHistory {
+    KeptHistory {
+        finalized_epochs: base.epochs.clone(),
+        kept_epochs: base.epochs.clone(),
+        base: base.certificate.statement,
+        branch: None,
+        unfinalized_headers: Vec::new(),
+    }
 }
 
 impl Execution {
@@ -112,20 +135,23 @@ impl Execution {
         &mut self,
         member: MemberIndex,
         restart: &Restart,
-    ) -> Option<(Option<Height>, bool)> {
+    ) -> Option<(Consent, bool)> {
         let evidence = self.collect_evidence(member, restart);
         let mut request = ApprovalRequest {
             member,
-            discard_through: None,
+            consent: Consent::default(),
             may_have_lost_approval: false,
             identity_keys: Vec::new(),
             unix_ms: NOW_MS,
         };
         loop {
             match decide_approval(restart, &evidence, &request) {
-                Ok(decision) => return Some((request.discard_through, decision.has_intact_record)),
+                Ok(decision) => return Some((request.consent, decision.has_intact_record)),
                 Err(Refusal::LostHeights { last_height, .. }) => {
-                    assert_eq!(request.discard_through.replace(last_height), None);
+                    assert_eq!(request.consent.discard_through.replace(last_height), None);
+                }
+                Err(Refusal::UndoneChanges(members)) => {
+                    assert_eq!(std::mem::replace(&mut request.consent.undone_members, members), []);
                 }
                 Err(Refusal::OmittedKeyChanges(chains)) => {
                     self.reported_chains.extend(chains);
@@ -140,23 +166,15 @@ impl Execution {
     /// Returns the restart if an approver installs it.
     fn run_attempt(&mut self, attempt: Attempt) -> Option<ApprovedChange> {
         let Attempt { base, chains, validators, participation } = attempt;
-        let history = KeptHistory {
-            finalized_epochs: base.epochs.clone(),
-            kept_epochs: base.epochs.clone(),
-            base: base.certificate.statement,
-            branch: None,
-            unfinalized_headers: Vec::new(),
-        };
-        // Its time distinguishes a proposal from an earlier restart at the same height.
-        let unix_ms = NOW_MS + self.ledger.rng.random_range(0..50_000);
-        let request = DraftRequest { validators, validity_ms: 1, unix_ms };
-        let restart = match create_draft(history, &chains, request) {
+        let delay_ms = self.ledger.rng.random_range(0..DISASTER_INTERVAL_MS);
+        let request = self.create_request(validators, delay_ms);
+        let restart = match create_draft(create_history(&base), &chains, request) {
             Err(Refusal::OtherValidators { .. }) => return None,
             draft => draft.unwrap(),
         };
         let descriptor = &restart.membership.descriptor;
         let (mut consents, mut intact_count) = (BTreeMap::new(), 0);
-        for (member, _) in descriptor.iterate_members() {
+        for member in list_approvers(descriptor) {
             if self.ledger.rng.random_bool(participation)
                 && let Some((consent, is_intact)) = self.request_approval(member, &restart)
             {
@@ -164,7 +182,7 @@ impl Execution {
                 intact_count += usize::from(is_intact);
             }
         }
-        let (&member, &consent) = consents.first_key_value()?;
+        let (&member, consent) = consents.first_key_value()?;
         if consents.len() < descriptor.count_required_approvals(Authority::Quorum) {
             return None;
         }
@@ -187,7 +205,7 @@ impl Execution {
         &mut self,
         restart: &Restart,
         restarted: &Snapshot,
-        consents: &BTreeMap<MemberIndex, Option<Height>>,
+        consents: &BTreeMap<MemberIndex, Consent>,
     ) {
         let (height, latest) = (restarted.get_height(), restarted.epochs.get_latest());
         let mut report = |finding, is_found| _ = is_found && self.findings.insert(finding);
@@ -197,7 +215,10 @@ impl Execution {
                 || [&media.disk].into_iter().chain(&media.archive).chain(&media.profile);
             let voted_height = media.voted_header.map(|header| header.height);
             let known_height = snapshots().map(Snapshot::get_height).max().max(voted_height);
-            report(Finding::HeightLostWithoutConsent, known_height > Some(height).max(*consent));
+            report(
+                Finding::HeightLostWithoutConsent,
+                known_height > Some(height).max(consent.discard_through),
+            );
             for &(owner, key) in
                 snapshots().chain(&media.key_records).flat_map(|known| &known.retired_keys)
             {
@@ -206,15 +227,31 @@ impl Execution {
                 let signed =
                     request.sign(restarted.epochs.genesis_root(), &self.ledger.get_key(key));
                 report(Finding::RetiredKeySignsRequest, signed.verify(&latest.members).is_ok());
+                let record = restarted.get_record(owner);
+                report(
+                    Finding::RetiredKeyAwaitsUnfreeze,
+                    record.is_some_and(|it| it.transfer_key == Some(key)),
+                );
+            }
+            for known in snapshots().chain(&media.key_records) {
+                for (owner, field) in self.ledger.list_undone_changes(known, restarted) {
+                    let is_accepted = consent.undone_members.contains(&owner)
+                        && !matches!(field, Field::TransferKey | Field::IsFrozen);
+                    report(Finding::ChangeUndone(field), !is_accepted);
+                }
             }
         }
-        // A declaration that omits a later member is itself a consent.
+        // A declaration that omits a later member is itself a consent. One that has left holds no later height.
         let is_declared = restart.proposal.find_declared_validators();
+        let at_halt = list_validators(&self.ledger.tip);
+        let has_later_validator =
+            at_halt.iter().any(|validator| validator.as_usize() >= latest.descriptor.members.len());
         let is_admission_waived =
-            is_declared.is_some_and(|declared| declared != list_validators(&self.ledger.tip));
+            is_declared.is_some_and(|declared| declared != at_halt || !has_later_validator);
         let lost_admission =
             self.ledger.admission_heights.iter().copied().find(|&seal| seal > height);
-        let greatest_consent = consents.values().copied().max().flatten();
+        let greatest_consent =
+            consents.values().filter_map(|consent| consent.discard_through).max();
         report(
             Finding::AdmissionLostWithoutConsent,
             !is_admission_waived && lost_admission > greatest_consent,
@@ -236,11 +273,27 @@ impl Execution {
             self.ledger.media.iter().all(|media| media.disk.get_height() < height),
         );
         report(Finding::RestartWithoutDeclaration, is_declared.is_none());
+        let absent_seal =
+            restart.history.kept_epochs.find_seal_absent_from(&self.ledger.tip.epochs);
+        let undoes_changes = consents.values().any(|consent| !consent.undone_members.is_empty());
+        // A member that lacks the latest restart takes the branch that it has replaced for the latest.
+        let is_order_known = self.ledger.tip.restart_count <= restarted.restart_count.max(1);
+        report(Finding::NeedlessConsent, undoes_changes && absent_seal.is_none() && is_order_known);
+        report(Finding::ConsentToUndoneChange, undoes_changes);
+        report(Finding::RestartOfReplacedBranch, absent_seal.is_some());
     }
 
     fn lose_disks(&mut self) {
+        let Ledger { rng, replaced_backups, .. } = &mut self.ledger;
+        let mut loss_probability = [0.5, 0.8, 1.0][rng.random_range(0..3)];
+        if let Some(backup) = replaced_backups.choose(rng).cloned().filter(|_| rng.random()) {
+            self.ledger.add_members_of(&backup);
+            for media in &mut self.ledger.media {
+                (media.backup, media.archive) = (backup.clone(), None);
+            }
+            loss_probability = 1.0;
+        }
         let Ledger { rng, media, .. } = &mut self.ledger;
-        let loss_probability = [0.5, 0.8, 1.0][rng.random_range(0..3)];
         for media in media {
             if rng.random_bool(loss_probability) {
                 (media.disk, media.voted_header) = (media.backup.clone(), None);
@@ -273,12 +326,27 @@ impl Execution {
         let bases = media.iter().flat_map(|media| [&media.disk].into_iter().chain(&media.archive));
         let base =
             bases.max_by_key(|base| (base.get_height(), base.epochs.get_latest().epoch())).unwrap();
+        let chains = Vec::from_iter(media.iter().flat_map(|media| self.list_chains(media)));
+        // The declaration omits the members that the kept seals remove, and those that they admit.
+        let draft =
+            create_draft(create_history(base), &chains, self.create_request(None, 0)).unwrap();
+        let validators = draft.membership.descriptor.iterate_validators().map(|(index, _)| index);
         Attempt {
             base: base.clone(),
-            chains: media.iter().flat_map(|media| self.list_chains(media)).collect(),
-            validators: Some(list_validators(base)),
+            chains,
+            validators: Some(validators.collect()),
             participation: 1.0,
         }
+    }
+
+    /// Its time distinguishes a proposal from an earlier restart at the same height.
+    fn create_request(
+        &self,
+        validators: Option<Vec<ValidatorIndex>>,
+        delay_ms: u64,
+    ) -> DraftRequest {
+        let halt_ms = NOW_MS + DISASTER_INTERVAL_MS * self.ledger.tip.restart_count as u64;
+        DraftRequest { validators, validity_ms: 1, unix_ms: halt_ms + delay_ms }
     }
 
     /// Continues from the first restart that is installed. Returns whether there is one.
@@ -310,9 +378,7 @@ fn run_execution(variant: Variant, seed: u64) -> BTreeSet<Finding> {
     let ledger = Ledger::new(StdRng::seed_from_u64(seed), 4);
     let mut execution =
         Execution { ledger, variant, reported_chains: Vec::new(), findings: BTreeSet::new() };
-    if execution.run_disaster() {
-        execution.run_disaster();
-    }
+    (0..DISASTER_COUNT).all(|_| execution.run_disaster());
     execution.findings
 }
 
@@ -324,8 +390,15 @@ fn restart_keeps_or_names_every_known_height_and_revives_no_retired_key() {
         assert!(findings.iter().all(|&finding| finding >= KeptSeal), "seed {seed}: {findings:?}");
         findings
     });
-    let expected =
-        [KeptSeal, KeptRestart, RevocationByRestart, KeptArchivedHeight, RestartWithoutDeclaration];
+    let expected = [
+        KeptSeal,
+        KeptRestart,
+        RevocationByRestart,
+        KeptArchivedHeight,
+        RestartWithoutDeclaration,
+        RestartOfReplacedBranch,
+        ConsentToUndoneChange,
+    ];
     assert_eq!(executions.flatten().collect::<BTreeSet<_>>(), expected.into());
 }
 
