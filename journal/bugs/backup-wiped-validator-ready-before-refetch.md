@@ -8,6 +8,10 @@
 
 **Fix.** Those peers get the whole timeout. Only a finished round marks anything, once all validators have answered or 30 s have passed without progress. Turning a supplied range back into a gap [was a mistake](storage2-import-makes-peer-unready.md).
 
-**Cost.** A silent validator delays readiness by about 30 s. A faulty one that alone has old heights can prolong `history_gap` by sending them slowly.
+**Second cause.** It came back under load. On the full link, rule B4 paused the holder for over 10 s. A download without progress for 9 s counted as a false claim, and the same round marked the gaps.
+A peer that stalls now counts as silent, and one that has been connected is awaited for 2 minutes, which is longer than any repeated pause.
 
-**Test.** `heights_are_gaps_while_their_only_holder_supplies_them`, `nothing_is_marked_pruned_while_a_peer_is_silent_or_disconnected`.
+**Cost.** A disconnected validator delays readiness by about 30 s, and a connected faulty one by 2 minutes, if the others have pruned. A faulty one that alone has old heights can prolong `history_gap` by sending them slowly.
+
+**Test.** `heights_are_gaps_while_their_only_holder_supplies_them`, `nothing_is_marked_pruned_while_a_peer_is_silent_stalled_or_disconnected`,
+`peer_that_was_connected_is_awaited_for_longer_than_its_link_can_pause`.

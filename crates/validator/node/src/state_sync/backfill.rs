@@ -26,11 +26,50 @@ const STEP_HEIGHTS: u64 = 1024;
 /// Between groups of requests for inventories, so that the responses do not overflow their queue.
 const GROUP_INTERVAL: Duration = Duration::from_millis(20);
 
+/// Any validator may have what the others have pruned. A backfill waits this long after its last progress
+/// for one that is disconnected.
+const DISCONNECTED_PEER_TIMEOUT: Duration = Duration::from_secs(30);
+/// The same for one that has been connected since. Rule B4 can pause a slow link for a minute.
+const CONNECTED_PEER_TIMEOUT: Duration = Duration::from_secs(120);
+
 type Inventories = HashMap<ValidatorIndex, Inventory>;
+
+/// Decides how many peers must answer a round before absent heights count as pruned.
+pub(super) struct PeerWait {
+    gaps: Vec<Range<Height>>,
+    gaps_changed_at: Instant,
+    /// Since `gaps_changed_at`. A long pause ends with a new connection.
+    max_connected_count: usize,
+}
+
+impl PeerWait {
+    pub fn new(now: Instant) -> Self {
+        Self { gaps: Vec::new(), gaps_changed_at: now, max_connected_count: 0 }
+    }
+
+    /// Call it before each round. `peer_count` includes the disconnected peers.
+    pub fn count_awaited_peers(
+        &mut self,
+        now: Instant,
+        gaps: Vec<Range<Height>>,
+        connected_count: usize,
+        peer_count: usize,
+    ) -> usize {
+        if gaps != self.gaps {
+            *self = Self { gaps, ..Self::new(now) };
+        }
+        self.max_connected_count = self.max_connected_count.max(connected_count);
+        match now - self.gaps_changed_at {
+            elapsed if elapsed < DISCONNECTED_PEER_TIMEOUT => peer_count,
+            elapsed if elapsed < CONNECTED_PEER_TIMEOUT => self.max_connected_count,
+            _ => 0,
+        }
+    }
+}
 
 impl Client<'_> {
     /// Keeps what it has fetched when it fails, and when `is_interrupted` ends it. Unless
-    /// `min_answer_count` peers answer, it marks nothing as pruned.
+    /// `min_answer_count` peers answer and supply what they claim, it marks nothing as pruned.
     pub fn backfill_history(
         &self,
         max_faulty: usize,
@@ -39,7 +78,6 @@ impl Client<'_> {
     ) -> Result<(), SyncError> {
         let mut inventories = self.collect_inventories(max_faulty)?;
         let mut pruned_end = find_pruned_end(&inventories, max_faulty);
-        let is_answered = inventories.len() >= min_answer_count;
         self.fetch_claimed(&inventories, max_faulty + 1, is_interrupted)?;
         let absent = self.storage.list_absent();
         loop {
@@ -56,7 +94,7 @@ impl Client<'_> {
             let inherited_end = find_inherited_end(self.epochs, max_faulty);
             pruned_end = pruned_end.max(find_pruned_end(&inventories, 0).min(inherited_end));
         }
-        if is_answered && self.has_gap_below(pruned_end) {
+        if inventories.len() >= min_answer_count && self.has_gap_below(pruned_end) {
             self.storage.mark_gaps_pruned(pruned_end)?;
             tracing::info!(first_height = %pruned_end, "peers have pruned the earlier history");
         }

@@ -34,6 +34,7 @@ use silverbrook_types::{FinalityCertificate, FinalityHeader, Height, ValidatorIn
 use tokio::runtime::Handle;
 use tokio::sync::watch;
 
+use self::backfill::PeerWait;
 use self::client::Client;
 use self::protocol::{MAX_REQUEST_BYTES, Message, Request, Response, SyncError, Transport};
 use self::quotas::QuotaRepair;
@@ -63,9 +64,6 @@ const MAX_GAP_RETRY_DELAY: Duration = Duration::from_secs(8);
 const MAX_PRUNED_RETRY_DELAY: Duration = Duration::from_secs(300);
 /// A round of backfill ends after this long, so that the next sees new gaps and peers.
 const BACKFILL_ROUND_TIMEOUT: Duration = Duration::from_secs(30);
-/// A silent or disconnected validator may have what the others have pruned. A backfill waits this long
-/// for it after its last progress.
-const SILENT_PEER_TIMEOUT: Duration = Duration::from_secs(30);
 
 pub(crate) struct Handles {
     pub config: Arc<NodeConfig>,
@@ -181,8 +179,7 @@ impl Shared {
         let (mut retry_factor, mut delay) = (1, Duration::ZERO);
         // When the last round of backfill ended, and the batches and proofs that it left absent.
         let (mut last_round_at, mut last_absent) = (Instant::now(), [Vec::new(), Vec::new()]);
-        // The gaps that the last round of backfill found, and since when they are unchanged.
-        let (mut last_gaps, mut gaps_changed_at) = (Vec::new(), Instant::now());
+        let mut peer_wait = PeerWait::new(Instant::now());
         let mut quota_repair = QuotaRepair::default();
         loop {
             let is_sync_requested = select_biased! {
@@ -216,10 +213,7 @@ impl Shared {
                     delay = delay.max(BACKFILL_INTERVAL);
                     continue;
                 }
-                if std::mem::replace(&mut last_gaps, storage.list_gaps()) != last_gaps {
-                    gaps_changed_at = Instant::now();
-                }
-                let result = self.backfill_history(sync_signals, gaps_changed_at);
+                let result = self.backfill_history(sync_signals, &mut peer_wait);
                 (last_round_at, last_absent) = (Instant::now(), list_absent());
                 let [_, missing_proofs] = &last_absent;
                 delay = match storage.list_gaps().is_empty() && missing_proofs.is_empty() {
@@ -342,15 +336,20 @@ impl Shared {
     fn backfill_history(
         &self,
         sync_signals: &Receiver<()>,
-        gaps_changed_at: Instant,
+        peer_wait: &mut PeerWait,
     ) -> Result<(), SyncError> {
         let Handles { storage, identity, .. } = &*self.handles;
         let (started_at, had_gaps) = (Instant::now(), !storage.list_gaps().is_empty());
         let is_interrupted =
             || !sync_signals.is_empty() || started_at.elapsed() > BACKFILL_ROUND_TIMEOUT;
         let committee = &identity.epochs.get_latest().committee;
-        let is_waiting = gaps_changed_at.elapsed() < SILENT_PEER_TIMEOUT;
-        let min_answer_count = if is_waiting { committee.size() - 1 } else { 0 };
+        let connected_count = self.list_peers().len();
+        let min_answer_count = peer_wait.count_awaited_peers(
+            started_at,
+            storage.list_gaps(),
+            connected_count,
+            committee.size() - 1,
+        );
         self.run_with_client(1, |client| {
             let repaired = client.repair_proofs(&*self.handles.proof_system, &is_interrupted);
             client

@@ -1,6 +1,7 @@
 //! Backfill among peers that have pruned, or that claim heights which they do not supply.
 
 use super::*;
+use crate::state_sync::backfill::PeerWait;
 use crate::state_sync::protocol::Inventory;
 
 const PRUNED_END: Height = Height(61);
@@ -40,7 +41,9 @@ fn run_backfill(source: &Source, storage: &Storage, peers: &[Behaviour]) {
 fn one_round_fetches_all_unpruned_heights_and_a_later_one_what_a_new_peer_has() {
     let source = Source::generate(250, None);
     let (directory, storage) = sync_storage(&source);
-    run_backfill(&source, &storage, &[PRUNED, PRUNED, FALSE_HOLDER]);
+    // The wait for the third peer has ended.
+    let backfill = |client: &Client| client.backfill_history(1, 0, &|| false);
+    source.run_client(&storage, &[PRUNED, PRUNED, FALSE_HOLDER], backfill).unwrap();
     drop(storage);
     let (storage, _) =
         Storage::open(directory.path(), source.epochs.genesis_root(), Options::default()).unwrap();
@@ -162,12 +165,36 @@ fn one_peer_that_has_pruned_suffices_only_below_a_restart_and_if_a_quorum_lacks_
 }
 
 #[test]
-fn nothing_is_marked_pruned_while_a_peer_is_silent_or_disconnected() {
+fn nothing_is_marked_pruned_while_a_peer_is_silent_stalled_or_disconnected() {
     let source = Source::generate(250, None);
-    for peers in [&[PRUNED; 2][..], &[PRUNED, PRUNED, SILENT]] {
+    for peers in [&[PRUNED; 2][..], &[PRUNED, PRUNED, SILENT], &[PRUNED, PRUNED, FALSE_HOLDER]] {
         let (_directory, storage) = sync_storage(&source);
         run_backfill(&source, &storage, peers);
         assert_eq!(storage.list_gaps(), [Height(1)..PRUNED_END]);
+    }
+}
+
+#[test]
+fn peer_that_was_connected_is_awaited_for_longer_than_its_link_can_pause() {
+    let started_at = Instant::now();
+    let mut wait = PeerWait::new(started_at);
+    // Seconds, the start of the gap, connected peers, and the expected count.
+    for (seconds, first_missing, connected_count, expected) in [
+        (0, 1, 2, 3),
+        (31, 1, 2, 2),
+        (40, 1, 3, 3),
+        (100, 1, 2, 3),
+        (121, 1, 3, 0),
+        (122, 2, 1, 3),
+        (153, 2, 1, 1),
+    ] {
+        let now = started_at + Duration::from_secs(seconds);
+        let gaps = std::iter::once(Height(first_missing)..PRUNED_END).collect();
+        assert_eq!(
+            wait.count_awaited_peers(now, gaps, connected_count, 3),
+            expected,
+            "{seconds} s"
+        );
     }
 }
 
