@@ -1,17 +1,22 @@
 //! A validator's `archive_dir`. An empty directory may be the mount point of an absent volume, so only a
-//! marker shows that there are no archives.
+//! marker shows that there are no archives. Likewise only a manifest shows that one was deleted.
 
+use std::ops::Range;
 use std::path::Path;
 
-use silverbrook_types::{Epoch, EpochHistory, GenesisRoot};
+use rangemap::RangeSet;
+use silverbrook_types::{Epoch, EpochHistory, GenesisRoot, Height};
 
 use crate::archive::ArchiveFile;
 use crate::archive_series::list_archive_paths;
 use crate::disk::Directory;
-use crate::frame::{is_value_intact, write_value};
+use crate::error::tolerate_loss;
+use crate::frame::{is_value_intact, read_value, write_value};
 use crate::{Result, StorageError};
 
 const MARKER_NAME: &str = ".initialized";
+/// Holds the heights that the directory has had at any export.
+const MANIFEST_NAME: &str = ".heights";
 
 /// Creates the directory `path` and its marker. Only an operator's explicit command may call it.
 pub fn initialize_archive_directory(path: &Path, genesis_root: GenesisRoot) -> Result<()> {
@@ -36,6 +41,29 @@ pub fn adopt_archive_directory(path: &Path, genesis_root: GenesisRoot) -> Result
         true => Ok(()),
         false => initialize_archive_directory(path, genesis_root),
     }
+}
+
+/// Adds `archived`, the present heights of `directory`, to its manifest. Fails if it has lost one below `end`.
+pub(crate) fn update_manifest(
+    directory: &Directory,
+    archived: &RangeSet<u64>,
+    end: u64,
+) -> Result<()> {
+    let stored: Vec<Range<u64>> =
+        tolerate_loss(read_value(directory, MANIFEST_NAME))?.unwrap_or_default();
+    let ranges = stored.iter().chain(archived.iter()).filter(|range| !range.is_empty());
+    let listed = Vec::from_iter(RangeSet::from_iter(ranges.cloned()));
+    if listed != stored {
+        write_value(directory, MANIFEST_NAME, &listed)?;
+    }
+    let lost = listed.iter().find_map(|range| archived.gaps(range).next());
+    lost.filter(|lost| lost.start < end).map_or(Ok(()), |lost| {
+        Err(StorageError::LostArchive {
+            manifest_path: directory.path.join(MANIFEST_NAME),
+            first_height: Height(lost.start),
+            last_height: Height(lost.end.min(end) - 1),
+        })
+    })
 }
 
 /// The verified epoch chains of the archives in `path`, of which none continues another. Skips an

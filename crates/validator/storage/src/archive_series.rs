@@ -14,6 +14,7 @@ use silverbrook_types::{
 use crate::archive::{
     ArchiveFile, RestartOrder, compute_restart_order, report_progress, write_archive,
 };
+use crate::archive_directory::update_manifest;
 use crate::backup::check_not_backup;
 use crate::disk::{Directory, TEMPORARY_SUFFIX, format_range_name, parse_range_name};
 use crate::frame::has_magic;
@@ -33,6 +34,8 @@ const MAX_TEMPORARY_AGE: Duration = Duration::from_secs(3600);
 pub struct ExportSummary {
     /// The new files.
     pub archives: Vec<ArchiveSummary>,
+    /// The heights that the directory lacks, because they were pruned before any export to it.
+    pub pruned_heights: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
@@ -47,7 +50,7 @@ pub struct ImportSummary {
 }
 
 /// Writes the stored heights that no archive in `archive_directory` holds to new files there. It
-/// fails afterwards if a height is missing from both.
+/// fails afterwards if a height is missing from both, unless it was pruned before it reached the directory.
 pub fn extend_archives(
     data_directory: &Path,
     epochs: &EpochHistory,
@@ -61,9 +64,10 @@ pub fn extend_archives(
     remove_stale_temporaries(&directory)?;
     history.load_epochs(epochs)?;
     let archives = list_archives(archive_directory, epochs)?.into_iter();
-    let archived: RangeSet<_> = archives.map(|(_, range)| range.start.0..range.end.0).collect();
+    let mut archived: RangeSet<_> = archives.map(|(_, range)| range.start.0..range.end.0).collect();
     let mut summary = ExportSummary::default();
-    for mut unarchived in archived.gaps(&history.get_retained()) {
+    let retained = history.get_retained();
+    for mut unarchived in Vec::from_iter(archived.gaps(&retained)) {
         while let Some(heights) = take_file_heights(&history, &mut unarchived)? {
             let mut path = archive_directory.join(format_range_name(&heights, EXTENSION));
             // An archive of discarded heights keeps its name, and each restart may leave one.
@@ -71,9 +75,12 @@ pub fn extend_archives(
                 let epoch = epochs.get_epoch_at(Height(heights.end - 1)).epoch();
                 path.set_extension(format!("epoch-{epoch}.{EXTENSION}"));
             }
+            archived.insert(heights.clone());
             summary.archives.push(write_archive(&history, epochs, heights, &path, progress)?);
         }
     }
+    update_manifest(&directory, &archived, retained.end)?;
+    summary.pruned_heights = archived.gaps(&(1..retained.end)).map(|gap| gap.end - gap.start).sum();
     let gaps = history.list_gaps_below(get_last_height(&history.list_held()).next().0);
     match gaps.iter().find_map(|gap| archived.gaps(gap).next()) {
         Some(missing) => Err(StorageError::Missing { height: Height(missing.start) }),

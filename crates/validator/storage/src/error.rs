@@ -119,6 +119,12 @@ pub enum StorageError {
     )]
     UninitializedArchiveDirectory { path: PathBuf },
     #[error(
+        "the archives of heights {first_height} to {last_height} are gone, and the validator lacks \
+         them too; put any member's archives of them back. If you have moved them on purpose, delete \
+         {manifest_path}"
+    )]
+    LostArchive { manifest_path: PathBuf, first_height: Height, last_height: Height },
+    #[error(
         "{path} continues after height {last_height} with a restart that was proposed later than the \
          known one. If the ledger runs under the later restart, delete the file epochs-* beside the \
          profile, or omit the archives of the earlier one. Otherwise move this file away"

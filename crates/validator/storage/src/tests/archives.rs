@@ -130,6 +130,31 @@ fn series_continues_after_a_prune_and_an_import_restores_the_pruned_heights() {
 }
 
 #[test]
+fn export_fails_while_its_directory_lacks_a_deleted_archive_of_pruned_heights() {
+    let ledger = Ledger::generate(100, 3);
+    let validator = Validator::new(&ledger, 1..61, 50);
+    assert_eq!(validator.archive_and_prune(PRUNE_ALL).first_height, Height(37));
+    let (archives, new_directory) = (validator.archives.path(), TempDir::new().unwrap());
+    let extend = |path| {
+        extend_archives(validator.directory.path(), &ledger.epochs, path, IGNORE_PROGRESS)
+            .map(|summary| summary.pruned_heights)
+    };
+    let (path, _) = list_archives(archives, &ledger.epochs).unwrap().remove(0);
+    let bytes = fs::read(&path).unwrap();
+    fs::remove_file(&path).unwrap();
+    for _ in 0..2 {
+        let message = extend(archives).unwrap_err().to_string();
+        assert!(message.contains("heights 1 to 36 are gone"), "{message}");
+    }
+    fs::write(&path, bytes).unwrap();
+    assert_eq!(extend(archives).unwrap(), 0);
+
+    fs::remove_file(&path).unwrap();
+    fs::remove_file(archives.join(".heights")).unwrap();
+    assert_eq!([archives, new_directory.path()].map(|path| extend(path).unwrap()), [36, 36]);
+}
+
+#[test]
 fn series_holds_the_heights_around_a_gap_and_gains_the_gap_later() {
     let ledger = Ledger::generate(60, 1);
     let Validator { storage, directory, archives, .. } = Validator::new(&ledger, 30..61, 60);
@@ -137,7 +162,7 @@ fn series_holds_the_heights_around_a_gap_and_gains_the_gap_later() {
     let extend =
         || extend_archives(directory.path(), &ledger.epochs, archives.path(), IGNORE_PROGRESS);
     assert!(matches!(extend(), Err(StorageError::Missing { height: Height(10) })));
-    assert_eq!(list_files(archives.path()).len(), 2);
+    assert_eq!(list_archives(archives.path(), &ledger.epochs).unwrap().len(), 2);
     ledger.install(&storage, 10..30);
     let [added] = extend().unwrap().archives[..] else { panic!("expected one new archive") };
     assert_eq!((added.first_height, added.last_height), (Height(10), Height(29)));
@@ -157,7 +182,7 @@ fn error_says_what_is_wrong_with_an_archive() {
     let ledger = Ledger::generate(9, 1);
     let validator = Validator::new(&ledger, 1..10, 9);
     validator.archive_and_prune(PRUNE_ALL);
-    let path = validator.archives.path().join(&list_files(validator.archives.path())[0]);
+    let (path, _) = list_archives(validator.archives.path(), &ledger.epochs).unwrap().remove(0);
     let intact = fs::read(&path).unwrap();
     let flip_bit = |offset: usize| {
         let mut bytes = intact.clone();

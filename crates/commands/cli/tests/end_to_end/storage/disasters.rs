@@ -175,7 +175,8 @@ fn archives_and_backups_of_discarded_heights_do_not_stand_for_the_new_ones() {
     workspace.expect_json(0, &format!("backup verify {CONFIG} --backup backup"));
 
     let archives = workspace.get_path("archives").read_dir().unwrap();
-    let first_archive = archives.map(|entry| entry.unwrap().path()).min().unwrap();
+    let paths = archives.map(|entry| entry.unwrap().path());
+    let first_archive = paths.filter(|path| !path.ends_with(".heights")).min().unwrap();
     let mut bytes = fs::read(&first_archive).unwrap();
     bytes[200] ^= 1;
     fs::write(first_archive, bytes).unwrap();

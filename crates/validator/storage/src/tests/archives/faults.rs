@@ -171,5 +171,6 @@ fn export_ignores_hidden_files_and_removes_the_remainder_of_a_killed_export() {
     }
     validator.archive_and_prune(PRUNE_ALL);
     assert!(!get_path(".killed.tmp").exists());
-    assert_eq!(list_files(validator.archives.path()).len(), 4);
+    assert!(get_path(".heights").exists());
+    assert_eq!(list_files(validator.archives.path()).len(), 5);
 }
