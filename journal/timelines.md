@@ -20,5 +20,8 @@ A timeline that continues the reader's own is not a fork: the reader is behind. 
 **Checked** by a model over 2,000 random trees of up to 13 restarts, with the contents of every height as ground truth. The comparison that ignores a replaced restart, which is the earlier attempt, fails it.
 The model covers the comparison. Its consumers have end-to-end tests of single cases.
 
+**The list of accounts** was missed at first: its cursor was an account number, and the gateway's cache of the list was keyed by height alone. Both now have the timeline.
+The cursor is always text. A number that became text only after a restart would break typed clients during a disaster. `min_height` has no timeline, because a discarded one only delays a read.
+
 **Kept.** Ids of format version 4 have no timeline. One that is on the chain converts exactly; another still empties its cache. A header that a restart certifies is recognized by its digest, which a cursor lacks,
 so a stored cursor at such a height is refused although its entries were kept. That costs a repeated read.

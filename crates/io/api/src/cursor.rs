@@ -4,7 +4,7 @@ use std::fmt;
 use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
-use silverbrook_types::{CommonHeight, Height, Timeline};
+use silverbrook_types::{AccountId, CommonHeight, Height, Timeline};
 
 use crate::{ErrorCode, Problem};
 
@@ -28,8 +28,18 @@ pub struct PageCursor {
     pub timeline: Timeline,
 }
 
+/// Where the next page of a list of accounts starts. Its text has the same suffix as a [`PageCursor`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(into = "String", try_from = "String")]
+pub struct AccountCursor {
+    pub account: AccountId,
+    pub timeline: Timeline,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("expected a next_cursor, or a position of the form height-index, such as 120-0")]
+#[error(
+    "expected a next_cursor, or in a feed or statement a position of the form height-index, such as 120-0"
+)]
 pub struct CursorError;
 
 impl Cursor {
@@ -49,27 +59,58 @@ impl PageCursor {
     pub fn check_timeline(self, known: Timeline, to_height: Option<Height>) -> Result<(), Problem> {
         let Cursor { height, index } = self.position;
         let read_height = if index == 0 { height.previous() } else { height };
-        match self.timeline.find_common_height(&known) {
-            CommonHeight::Through(common) if Some(common) < to_height.max(Some(read_height)) => {
-                let resume_cursor = Self::from_height(common.next(), known);
-                let advice = match to_height {
-                    Some(_) => "read the statement again from its first page".to_owned(),
-                    None => format!("drop every entry above it, and resume at {resume_cursor}"),
-                };
-                let detail = format!(
-                    "the ledger was restarted after height {common}, and the cursor {self} is from \
-                     before that; {advice}"
-                );
-                let problem = Problem::new(ErrorCode::HistoryDiscarded, detail);
-                Err(Problem { resume_cursor: Some(resume_cursor.into()), ..problem })
-            }
-            CommonHeight::All | CommonHeight::Through(_) => Ok(()),
-            CommonHeight::UnknownRestart => {
-                let detail = format!("the cursor {self} names a restart that is not known here");
-                let problem = Problem::new(ErrorCode::HeightNotReached, detail);
-                Err(problem.with_retry_after(UNKNOWN_RESTART_RETRY_MS))
-            }
+        let last_height = read_height.max(to_height.unwrap_or_default());
+        let Some(common) = find_restart_below(self, self.timeline, known, last_height)? else {
+            return Ok(());
+        };
+        let resume_cursor = Self::from_height(common.next(), known);
+        let advice = match to_height {
+            Some(_) => "read the statement again from its first page".to_owned(),
+            None => format!("drop every entry above it, and resume at {resume_cursor}"),
+        };
+        let problem = describe_restart(self, common, &advice);
+        Err(Problem { resume_cursor: Some(resume_cursor.into()), ..problem })
+    }
+}
+
+impl AccountCursor {
+    /// Fails unless the balances at `height` are the same on the timeline `known`.
+    pub fn check_timeline(self, known: Timeline, height: Height) -> Result<(), Problem> {
+        find_restart_below(self, self.timeline, known, height)?.map_or(Ok(()), |common| {
+            Err(describe_restart(self, common, "read the list again from its first page"))
+        })
+    }
+}
+
+/// The last height that `timeline` shares with `known`, if that is below `last_height`.
+fn find_restart_below(
+    cursor: impl fmt::Display,
+    timeline: Timeline,
+    known: Timeline,
+    last_height: Height,
+) -> Result<Option<Height>, Problem> {
+    match timeline.find_common_height(&known) {
+        CommonHeight::All => Ok(None),
+        CommonHeight::Through(common) => Ok(Some(common).filter(|&common| common < last_height)),
+        CommonHeight::UnknownRestart => {
+            let detail = format!("the cursor {cursor} names a restart that is not known here");
+            let problem = Problem::new(ErrorCode::HeightNotReached, detail);
+            Err(problem.with_retry_after(UNKNOWN_RESTART_RETRY_MS))
         }
+    }
+}
+
+fn describe_restart(cursor: impl fmt::Display, restart_height: Height, advice: &str) -> Problem {
+    let detail = format!(
+        "the ledger was restarted after height {restart_height}, and the cursor {cursor} is from \
+         before that; {advice}"
+    );
+    Problem::new(ErrorCode::HistoryDiscarded, detail)
+}
+
+impl fmt::Display for AccountCursor {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{}{}", self.account, self.timeline)
     }
 }
 
@@ -99,9 +140,21 @@ impl FromStr for PageCursor {
     type Err = CursorError;
 
     fn from_str(text: &str) -> Result<Self, CursorError> {
-        let (position, timeline) = text.split_at(text.find('.').unwrap_or(text.len()));
-        Ok(position.parse::<Cursor>()?.on_timeline(timeline.parse().map_err(|_| CursorError)?))
+        parse_with_timeline(text).map(|(position, timeline)| Self { position, timeline })
     }
+}
+
+impl FromStr for AccountCursor {
+    type Err = CursorError;
+
+    fn from_str(text: &str) -> Result<Self, CursorError> {
+        parse_with_timeline(text).map(|(account, timeline)| Self { account, timeline })
+    }
+}
+
+fn parse_with_timeline<T: FromStr>(text: &str) -> Result<(T, Timeline), CursorError> {
+    let (position, timeline) = text.split_at(text.find('.').unwrap_or(text.len()));
+    position.parse().ok().zip(timeline.parse().ok()).ok_or(CursorError)
 }
 
 macro_rules! convert_as_text {
@@ -122,7 +175,7 @@ macro_rules! convert_as_text {
     )*};
 }
 
-convert_as_text!(Cursor, PageCursor);
+convert_as_text!(Cursor, PageCursor, AccountCursor);
 
 #[cfg(test)]
 mod tests {

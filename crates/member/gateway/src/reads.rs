@@ -11,12 +11,12 @@ use jiff::tz::TimeZone;
 use serde::{Deserialize, Serialize};
 use silverbrook_api::server::{Path, ProblemResponse, Query, respond_with_statement};
 use silverbrook_api::{
-    AccountRecord, DEFAULT_PAGE_ENTRIES, Delimiter, ErrorCode, PageCursor, Problem,
+    AccountCursor, AccountRecord, DEFAULT_PAGE_ENTRIES, Delimiter, ErrorCode, PageCursor, Problem,
     StatementFormat, StatementPage, StatementQuery, convert_wait, paths,
 };
 use silverbrook_client::{ClientError, Day, LedgerPoint, Period, Rfc3339Time, Zone};
 use silverbrook_types::limits::MAX_PAGE_ENTRIES;
-use silverbrook_types::{AccountId, Height, RequestError, RulesError};
+use silverbrook_types::{AccountId, Height, RequestError, RulesError, Timeline};
 use tokio::sync::Mutex;
 use utoipa::{IntoParams, ToSchema};
 
@@ -32,7 +32,7 @@ pub const TABLE_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// The member's accounts at the height that was listed last. It is locked during a download, so the
 /// gateway holds one table of all accounts at most.
-pub type AccountListCache = Mutex<Option<(Height, Vec<AccountRecord>)>>;
+pub type AccountListCache = Mutex<Option<((Height, Timeline), Vec<AccountRecord>)>>;
 
 #[derive(Default, Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
@@ -71,8 +71,8 @@ pub struct AccountListQuery {
     #[param(value_type = Option<String>)]
     time_zone: Option<Zone>,
     /// The `next_cursor` of the previous page.
-    #[param(value_type = Option<u32>, format = Int64)]
-    cursor: Option<AccountId>,
+    #[param(value_type = Option<String>)]
+    cursor: Option<AccountCursor>,
     /// Accounts in the page. Default 100, at most 1,000.
     limit: Option<usize>,
 }
@@ -83,8 +83,8 @@ pub struct AccountPage {
     height: Height,
     accounts: Vec<AccountRecord>,
     /// Null on the last page.
-    #[schema(value_type = Option<u32>, format = Int64)]
-    next_cursor: Option<AccountId>,
+    #[schema(value_type = Option<String>)]
+    next_cursor: Option<AccountCursor>,
 }
 
 #[derive(Default, Deserialize, IntoParams)]
@@ -180,6 +180,14 @@ pub async fn list_accounts(
         floor.confirm_latest_height(&gateway).await?;
     }
     let height = gateway.history.find_height(point).await.map_err(describe_client_error)?;
+    let check_cursor = || {
+        let timeline = gateway.client.epochs().get_timeline();
+        query
+            .cursor
+            .map_or(Ok(()), |cursor| cursor.check_timeline(timeline, height))
+            .map(|()| timeline)
+    };
+    check_cursor()?;
     // Before the lock, so that a height that does not exist yet delays no other caller.
     gateway.history.require_height(height, None).await.map_err(describe_client_error)?;
     let lock = tokio::time::timeout(TABLE_TIMEOUT, gateway.account_list.lock());
@@ -187,11 +195,15 @@ pub async fn list_accounts(
         let detail = format!("other lists of accounts were being read for {TABLE_TIMEOUT:?}");
         Problem::new(ErrorCode::Overloaded, detail).with_retry_after(RETRY_AFTER_MS)
     })?;
+    let timeline = check_cursor()?;
     let (_, records) = match &mut *cache {
-        Some(cached) if cached.0 == height => cached,
-        cache => cache.insert((height, read_own_accounts(&gateway, height).await?)),
+        Some(cached) if cached.0 == (height, timeline) => cached,
+        cache => cache.insert(((height, timeline), read_own_accounts(&gateway, height).await?)),
     };
-    let start_index = records.partition_point(|record| Some(record.account) < query.cursor);
+    // The certificate of the accounts may have shown a restart.
+    check_cursor()?;
+    let first_account = query.cursor.map(|cursor| cursor.account);
+    let start_index = records.partition_point(|record| Some(record.account) < first_account);
     let mut remaining =
         records[start_index..].iter().copied().filter(|record| token.has_account(record.account));
     let limit = query.limit.unwrap_or(DEFAULT_PAGE_ENTRIES).clamp(1, MAX_PAGE_ENTRIES);
@@ -199,7 +211,9 @@ pub async fn list_accounts(
     Ok(Json(AccountPage {
         height,
         accounts,
-        next_cursor: remaining.next().map(|record| record.account),
+        next_cursor: remaining
+            .next()
+            .map(|record| AccountCursor { account: record.account, timeline }),
     }))
 }
 

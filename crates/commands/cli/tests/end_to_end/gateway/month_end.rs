@@ -95,7 +95,7 @@ fn every_source_gives_the_same_history() {
             &bodies[7]["code"],
         ];
         let expected =
-            json!([4, "7", "1000000000", 1, "5", "0004711", "malformed", "unknown_account"]);
+            json!(["4", "7", "1000000000", 1, "5", "0004711", "malformed", "unknown_account"]);
         assert_eq!(json!(values), expected, "{bodies:?}");
     };
     check_routes();
