@@ -302,6 +302,7 @@ Each entry has one bug: its trigger, its cause and the fix. An entry describes t
 - [Approving two restarts signed two headers of one height](restart-signs-two-headers.md)
 - [A validator that left a superseded restart logged a fatal error](restart-superseded-logs-fatal-error.md)
 - [Commands failed without a cause while a restarted ledger waited](restart-wait-fails-commands.md)
+- [A restarted ledger finalized no height, and early payments failed](restart-without-first-height.md)
 - [An absent `archive_dir` counted as empty in a restart](restart10-absent-archive-directory-passes-restart.md)
 - [`feed --follow` reported an outage after a restart that discarded a seal](restart10-feed-misses-restart-that-discards-seal.md)
 - [The first keyed payment after a restart that discarded two seals timed out](restart10-first-payment-waits-after-discarded-seals.md)

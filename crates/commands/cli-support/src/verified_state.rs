@@ -90,15 +90,24 @@ impl Drop for StateGuard {
 
 impl StateFiles {
     fn discard_height_above_restart(&mut self, client: &Client) {
-        let Some(height) = self.height.get_value().map(Height) else { return };
-        if let Some(record) = read_header_file(&self.height_epoch_path, height, client.epochs())
-            && let Some(restart_height) = record.find_discarding_restart(client.epochs())
-        {
+        let find_restart = |record: Option<HeightRecord>| {
+            Some((record?.height, record?.find_discarding_restart(client.epochs())?))
+        };
+        // Another process of this profile may have replaced the files since this one has read them.
+        if let Some((height, restart_height)) = find_restart(self.written_record) {
             tracing::warn!(
                 "the ledger was restarted after height {restart_height}, but this profile had \
                  verified height {height}; the transfers in between are lost, so reconcile them"
             );
             client.discard_verified_height(height, restart_height);
+            self.written_record = None;
+        }
+        let stored = (self.height.get_value().map(Height))
+            .and_then(|height| read_header_file(&self.height_epoch_path, height, client.epochs()));
+        // A process that has itself read a discarded height would store it again.
+        if let Some((_, restart_height)) = find_restart(stored)
+            && client.find_discarded_height().is_none()
+        {
             self.height.lower_value(restart_height.0);
             _ = std::fs::remove_file(&self.height_epoch_path);
         }
@@ -107,9 +116,7 @@ impl StateFiles {
     fn store_state(&mut self, client: &Client) {
         // The validators may have shown the restart only after the session's start.
         let epoch = client.epochs().get_latest().epoch();
-        if std::mem::replace(&mut self.known_epoch, epoch) != epoch
-            && client.get_highest_header().is_none()
-        {
+        if std::mem::replace(&mut self.known_epoch, epoch) != epoch {
             self.discard_height_above_restart(client);
         }
         if let Some(record) = client.get_persistent_height().filter(|record| record.height.0 > 0) {

@@ -57,13 +57,22 @@ impl CommandSubmitter {
         config: SubmitterConfig,
         timeout: Duration,
     ) -> anyhow::Result<Result<Self, SubmitterError>> {
+        let epochs = session.client.epochs();
+        let mut timeline = epochs.get_timeline();
         let (mut started, deadline) = (
             Self::start(session, signer, &config, Instant::now()).await?,
             Instant::now() + timeout,
         );
         loop {
             if let Err(error) = started.submitter.synchronize_cache(timeout).await {
-                return Ok(Err(error));
+                // Nothing is submitted yet, so a restart that the validators show only now costs no result.
+                let is_late_restart = matches!(error, SubmitterError::DiscardedHeight(_))
+                    && std::mem::replace(&mut timeline, epochs.get_timeline()) != timeline
+                    && session.client.try_adopt_restart();
+                if !is_late_restart {
+                    return Ok(Err(error));
+                }
+                drop(started);
             } else if !started.is_cache_locked
                 || started.submitter.get_status().gap_end_ms.is_none()
             {

@@ -123,7 +123,7 @@ pub fn find_fork_height(epochs: &EpochHistory, stored: Option<EpochId>) -> Optio
 impl Client {
     /// A height that this process has verified, if a restart has discarded it since. What was read
     /// through this client may then be of either timeline.
-    pub(crate) fn find_discarded_height(&self) -> Option<Height> {
+    pub fn find_discarded_height(&self) -> Option<Height> {
         let (epochs, discarded) = (self.epochs(), &self.shared.discarded_height);
         if let Some(header) = self.get_highest_header()
             && epochs.get_timeline_at(header.epoch) != epochs.get_timeline()
@@ -132,6 +132,23 @@ impl Client {
             discarded.get_or_init(|| header.height);
         }
         discarded.get().copied()
+    }
+
+    /// After a restart, drops a height that was only passed to [`Self::raise_verified_height`]. Returns
+    /// `false`, and keeps it, if this process has itself read a discarded height.
+    pub fn try_adopt_restart(&self) -> bool {
+        let restarts = self.epochs().list_restarts();
+        let restart_height = restarts.last().and_then(|link| link.seal.find_unchanged_height());
+        let Some(restart_height) =
+            restart_height.filter(|_| self.find_discarded_height().is_none())
+        else {
+            return false;
+        };
+        // The store lowers its own height only while that is the client's.
+        self.store_verified_state();
+        let height = self.get_verified_height();
+        self.discard_verified_height(height, restart_height.min(height));
+        true
     }
 
     /// Like [`find_fork_height`], after asking a quorum if `stored` is ahead of the known epochs. Without

@@ -22,6 +22,7 @@ use crate::supervisor::{Priority, Supervisor};
 use crate::{NodeConfig, NodeError};
 
 const SNAPSHOT_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+const FIRST_HEIGHT_INTERVAL: Duration = Duration::from_secs(1);
 /// From the end of one scan to the start of the next.
 const SCAN_INTERVAL: Duration = Duration::from_secs(60);
 /// A terabyte takes 35 hours.
@@ -50,6 +51,11 @@ pub(crate) fn start_maintenance(handles: &Arc<Handles>) -> Result<(), NodeError>
         Ok(())
     })?;
     let shared = handles.clone();
+    handles.supervisor.spawn_thread("first_height", Priority::Serving, move || {
+        request_height_after_restart(&shared);
+        Ok(())
+    })?;
+    let shared = handles.clone();
     spawn_periodic_task(handles, "storage_scan", SCAN_INTERVAL, move |supervisor| {
         let repaired = shared.storage.write_epochs(&shared.identity.epochs);
         scan_storage(&shared.storage, supervisor).and(repaired)
@@ -68,6 +74,18 @@ pub(crate) fn start_maintenance(handles: &Arc<Handles>) -> Result<(), NodeError>
         let archived = archive_history(&shared, &worker, &directory);
         archived.and(derive_archived_quotas(&shared, &worker, &directory))
     })
+}
+
+/// Until a height follows a restart, no certificate or aggregate shows that the ledger has resumed.
+fn request_height_after_restart(Handles { identity, storage, driver, supervisor, .. }: &Handles) {
+    let latest = identity.epochs.get_latest();
+    while latest.follows_restart()
+        && storage.get_finalized_height() <= latest.committee.start_header().height
+        && !supervisor.is_stopping()
+    {
+        driver.request_heartbeat();
+        supervisor.get_stop_receiver().recv_timeout(FIRST_HEIGHT_INTERVAL).ok();
+    }
 }
 
 /// A random value from three quarters of `max_limit` up to it. All validators see the same batches, so

@@ -122,7 +122,6 @@ fn peers_sync_from_a_validator_that_lost_the_batch_of_its_aggregate() {
 }
 
 #[test]
-#[ignore = "known failure: no height is finalized within 300 s of the restart"]
 fn ledger_is_restarted_below_a_lost_batch_that_the_aggregate_cannot_pass() {
     let (_machine, Fixtures { workspace, genesis_root, .. }) = (lock_machine(), Fixtures::copy());
     let devnet = workspace.start_devnet("--accounts-file accounts.csv");

@@ -19,6 +19,7 @@ mod restart_gateways;
 mod restart_key_changes;
 mod restart_keys;
 mod restart_proposals;
+mod restart_timelines;
 mod revocation;
 mod stale_cache;
 mod system_faults;
