@@ -3,6 +3,7 @@
 
 mod archive_import;
 
+use std::io;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -30,6 +31,7 @@ use crate::{NodeConfig, NodeError};
 pub struct UnfinalizedHeights {
     pub branch: OrderedBranch,
     /// `None` if there is no batch.
+    #[borsh(serialize_with = "write_base_state", deserialize_with = "read_base_state")]
     base_state: Option<BaseState>,
     /// One for each batch.
     pub proofs: Vec<Arc<SignedProof>>,
@@ -44,7 +46,26 @@ struct BaseState {
     quotas: Vec<u32>,
     lane_table: LaneTable,
     history: Option<Arc<HistoryEntry>>,
+    #[borsh(skip)]
     grants: GrantTable,
+}
+
+/// Format version 4 has an `Option` of a state without grants. The tag 2 announces that they follow.
+fn write_base_state(state: &Option<BaseState>, writer: &mut impl io::Write) -> io::Result<()> {
+    match state {
+        None => 0_u8.serialize(writer),
+        Some(state) => (2_u8, state, &state.grants).serialize(writer),
+    }
+}
+
+fn read_base_state(reader: &mut impl io::Read) -> io::Result<Option<BaseState>> {
+    match u8::deserialize_reader(reader)? {
+        0 => Ok(None),
+        1 => BaseState::deserialize_reader(reader).map(Some),
+        2 => <(BaseState, GrantTable)>::deserialize_reader(reader)
+            .map(|(state, grants)| Some(BaseState { grants, ..state })),
+        tag => Err(io::Error::other(format!("the state's tag is {tag}, expected 0 to 2"))),
+    }
 }
 
 impl BaseState {
