@@ -64,6 +64,9 @@ The first digest counts, not the last. Otherwise `--skip-paid` would record the 
 An index of format 4 cannot be trusted to be complete, but it may be the only record of pruned payments. So a migration keeps its entries, reads the
 checked payments again, and searches the old heights by amount. A gap in those heights matters for 65 days.
 
+Counting all keyed payments exposed a starvation. A run planned again after any new payment with a fingerprint of its file, so beside a program that
+repeats one amount it paid nothing in 40 s of the model. Now only a payment that a rule compares, and that no earlier match covers, invalidates a plan.
+
 Two keys with one reference stay two payments. Refusing them would stop every script that pays instalments, and `/v1/transfers` pays them anyway.
 
 The property test now also prunes, starts from release 1, and follows the printed advice. It catches eleven planted faults.

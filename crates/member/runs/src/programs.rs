@@ -3,7 +3,7 @@
 //! its file, or else reads the verified feed.
 
 use std::cell::OnceCell;
-use std::collections::{BTreeSet, HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap};
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -25,8 +25,8 @@ pub(crate) struct ProgramPayments<'a> {
     file: &'a PaymentFile,
     /// Accepts the transfers that the caller may know of.
     is_visible: &'a dyn Fn(&Transfer) -> bool,
-    /// Of every query of `file`.
-    fingerprints: OnceCell<HashSet<Fingerprint>>,
+    /// For the fingerprint of each query of `file`, whether the payments of each [`Class`] are compared.
+    fingerprints: OnceCell<HashMap<Fingerprint, [bool; Class::ALL.len()]>>,
     pub found: TransferSet,
     /// The ledger is read through this height.
     pub height: Height,
@@ -47,13 +47,25 @@ impl<'a> ProgramPayments<'a> {
         Self { file, is_visible, fingerprints, found, height: Height(0), gap: None }
     }
 
-    /// Whether `saved` has the fingerprint of a query of the file.
+    /// Whether a query of the file finds `saved`, whatever its age.
     pub fn may_match(&self, saved: &SavedTransfer) -> bool {
+        saved.list_fingerprints().into_iter().any(|it| self.is_searched(it, saved.get_class()))
+    }
+
+    fn is_searched(&self, fingerprint: Fingerprint, class: Class) -> bool {
         let fingerprints = self.fingerprints.get_or_init(|| {
-            let queries = self.file.payments.iter().flat_map(|it| iterate_queries(self.file, it));
-            queries.map(|(query, _)| query.fingerprint).collect()
+            let mut fingerprints = HashMap::<_, [bool; Class::ALL.len()]>::new();
+            for (query, _) in
+                self.file.payments.iter().flat_map(|it| iterate_queries(self.file, it))
+            {
+                let flags = fingerprints.entry(query.fingerprint).or_default();
+                for other in Class::ALL {
+                    flags[other as usize] |= query.class.is_compared(other, query.rule);
+                }
+            }
+            fingerprints
         });
-        saved.list_fingerprints().iter().any(|it| fingerprints.contains(it))
+        fingerprints.get(&fingerprint).is_some_and(|flags| flags[class as usize])
     }
 
     /// The end of the pruned history that neither these payments nor `index` cover.
@@ -61,7 +73,7 @@ impl<'a> ProgramPayments<'a> {
         Ok(index.find_gap()?.into_iter().chain(self.gap).max_by_key(|gap| gap.height))
     }
 
-    /// Reads the heights through `end`, which `index` has. Returns whether it found a payment or a gap.
+    /// Reads the heights through `end`, which `index` has. Returns whether it found a new match or a gap.
     pub async fn read_new_payments(
         &mut self,
         ledger: &impl Ledger,
@@ -154,14 +166,9 @@ impl<'a> ProgramPayments<'a> {
             found.extend(is_kept.then_some(saved));
         }
         // A full answer without a kept payment may hide an older one.
-        counts.retain(|_, &mut (count, has_kept)| count >= MAX_MATCHES_PER_QUERY && !has_kept);
-        let mut queries = self.file.payments.iter().flat_map(|it| iterate_queries(self.file, it));
-        let is_truncated = !counts.is_empty()
-            && queries.any(|(query, _)| {
-                let mut classes =
-                    Class::ALL.into_iter().filter(|&it| query.class.is_compared(it, query.rule));
-                classes.any(|class| counts.contains_key(&(query.fingerprint, class)))
-            });
+        let is_truncated = counts.into_iter().any(|((fingerprint, class), (count, has_kept))| {
+            count >= MAX_MATCHES_PER_QUERY && !has_kept && self.is_searched(fingerprint, class)
+        });
         Ok((!is_truncated).then_some(found))
     }
 
@@ -182,6 +189,7 @@ impl<'a> ProgramPayments<'a> {
                 let (time, mut run_request) = (LedgerTime::from(&link), None);
                 for entry in link.entries {
                     let (id, is_own) = (entry.request.id, entry.request.member == ledger.member());
+                    // Whatever matches it with a key does so without one.
                     let saved = SavedTransfer::new(time, entry, Source::KeylessProgram);
                     if !is_own || run_request == Some(id) || !self.may_match(&saved) {
                         continue;
@@ -200,18 +208,27 @@ impl<'a> ProgramPayments<'a> {
         Ok(has_changed)
     }
 
-    /// Returns whether `saved` may match the file.
+    /// Returns whether `saved` may match a row that no earlier payment does. Otherwise a program that repeats one
+    /// amount would make a run plan again for as long as it pays.
     fn insert_payment(&mut self, saved: SavedTransfer) -> bool {
-        let is_kept = (self.is_visible)(&saved.transfer) && self.may_match(&saved);
-        let saved = Rc::new(saved);
-        for fingerprint in saved.list_fingerprints().into_iter().filter(|_| is_kept) {
-            if self.fingerprints.get().is_some_and(|set| set.contains(&fingerprint)) {
-                let list = self.found.0.entry((fingerprint, saved.get_class())).or_default();
+        if !(self.is_visible)(&saved.transfer) {
+            return false;
+        }
+        let checked_height = self.file.origin.as_ref().map(|origin| origin.checked_height);
+        let (class, saved, mut is_new_match) = (saved.get_class(), Rc::new(saved), false);
+        for fingerprint in saved.list_fingerprints() {
+            if self.is_searched(fingerprint, class) {
+                let list = self.found.0.entry((fingerprint, class)).or_default();
+                // A plan disregards the older ones. Half the window allows for the time at which it started.
+                is_new_match |= list.last().is_none_or(|last| {
+                    Some(last.time.height) <= checked_height
+                        || last.time.timestamp_ms + AMOUNT_WINDOW_MS / 2 < saved.time.timestamp_ms
+                });
                 list.drain(..list.len().saturating_sub(MAX_KEPT_PAYMENTS - 1));
                 list.push(saved.clone());
             }
         }
-        is_kept
+        is_new_match
     }
 }
 

@@ -125,3 +125,21 @@ async fn run_of_several_requests_is_paid_beside_payments_to_its_payee() {
 async fn row_in_flight_is_stopped_by_a_gateway_row_with_a_date_as_reference() {
     overtake_rows("0,3,5,INV-1", "2027-02-01", "", Err("resemble")).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn file_is_paid_while_a_program_pays_the_payee_and_amount_of_a_row() {
+    let files = [("a", "0,3,5,Fee,fee_1"), ("a --skip-paid", "0,3,5,Held\n0,4,1")];
+    for (seed, (command, rows)) in itertools::iproduct!(0..6, files) {
+        let host = Host::connect(&MockLedger::new(seed, None));
+        let load = async {
+            for _ in 0..1000 {
+                host.pay_with_key(3, 5, "");
+                tokio::time::sleep(Duration::from_millis(40)).await;
+            }
+        };
+        tokio::select! {
+            () = host.expect_rows(command, rows, Ok(1)) => {}
+            () = load => panic!("seed {seed}: {rows} is unpaid after 40 s"),
+        }
+    }
+}
