@@ -45,9 +45,11 @@ define_parameters! {
     sends_decoy_batches: [1],
     /// It cuts batches at this interval, whatever aggregation needs.
     batch_interval_ms: [5, 30],
-    proposal_delay_ms: [40, 100, 200, 400],
-    proof_broadcast_delay_ms: [100, 200, 350, 600],
-    certificate_delay_ms: [100, 200, 350, 600],
+    /// It asks for the timeouts that start its term this late.
+    entry_delay_ms: [400, 850, 1800],
+    proposal_delay_ms: [40, 100, 200, 400, 850, 1800],
+    proof_broadcast_delay_ms: [100, 200, 350, 600, 850, 1800],
+    certificate_delay_ms: [100, 200, 350, 600, 850, 1800],
     /// It sends nothing to this share of the honest validators.
     excluded_percent: [10, 25, 45, 70],
     /// It has random colluders sign the proofs, so that they appear to be the provers.

@@ -16,6 +16,8 @@ const PARENT_COUNT: usize = 4;
 pub enum Objective {
     /// The p99 of the worst minute.
     Delay,
+    /// The longest time for which an honest validator held a request, which promise P8 bounds.
+    Wait,
     /// The terms that honest leaders lost.
     Replacements,
     /// The largest heap of an honest replica.
@@ -60,6 +62,7 @@ impl Objective {
     fn measure_report(self, report: &Report) -> u64 {
         match self {
             Self::Delay => report.get_worst_minute_p99_ms(),
+            Self::Wait => report.get_longest_held_ms(),
             Self::Replacements => report.honest_replacement_count,
             Self::Memory => report.max_replica_bytes,
             Self::Bandwidth => report.median_kilobits_per_second,

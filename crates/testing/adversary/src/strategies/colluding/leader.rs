@@ -103,6 +103,7 @@ impl ColludingLeader {
             return attacker.send(to, Message::Assignment { term: topic.term, batch });
         }
         let delay_ms = match &message {
+            Message::Consensus(ConsensusMessage::TimeoutRequest(_)) => parameters.entry_delay_ms,
             Message::Consensus(ConsensusMessage::Proposal(_)) => parameters.proposal_delay_ms,
             Message::FinalityCertificate(_) | Message::Status { .. } => {
                 parameters.certificate_delay_ms
