@@ -97,6 +97,8 @@ impl SendQueue {
     }
 
     pub fn record_ordered(&mut self, now: Time, member: MemberIndex, cost: usize) {
+        // A guest's request may be a copy that other validators forward too.
+        let cost = if member == self.own_member { cost } else { cost.div_ceil(2) };
         self.windows.entry(member).or_default().record_ordered(now, cost);
     }
 }

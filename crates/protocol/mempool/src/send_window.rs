@@ -8,8 +8,9 @@ use crate::decaying_sum::DecayingSum;
 /// The initial windows of all validators together.
 const TOTAL_INITIAL_COST: usize = 8 * MAX_BATCH_OPERATIONS;
 pub const MAX_WINDOW_COST: usize = 2 * MAX_BATCH_OPERATIONS;
-/// Growth decays with this time constant, so a steady window holds this period's requests.
-const GROWTH_PERIOD_MS: u64 = 500;
+/// Growth decays with this time constant, so a steady window holds this period's requests. It
+/// exceeds the ordering deadline, or a leader within that could still throttle a busy member.
+const GROWTH_PERIOD_MS: u64 = 1000;
 
 /// The cost per second that a validator forwards for other members than its own. Their clients may
 /// send the same requests to every validator.

@@ -1,3 +1,5 @@
+use std::collections::VecDeque;
+
 use super::*;
 use crate::send_window::{MAX_WINDOW_COST, SendWindow, get_initial_cost};
 use crate::{Forwarder, Overloaded};
@@ -47,6 +49,27 @@ fn r1_window_grows_by_what_was_recently_ordered_up_to_a_bound() {
     assert!(!window.is_open(create_time(0), initial_cost));
     window.release(1);
     assert!(window.is_open(create_time(0), initial_cost));
+}
+
+#[test]
+fn r1_leader_within_the_ordering_deadline_does_not_throttle_a_busy_member() {
+    const DELAY_MS: u64 = 700;
+    let (mut window, mut sent_times_ms) = (SendWindow::default(), VecDeque::new());
+    let mut unsent_count = 0;
+    for time_ms in (0..20_000).step_by(50) {
+        let now = create_time(time_ms);
+        while sent_times_ms.pop_front_if(|sent_ms| *sent_ms + DELAY_MS <= time_ms).is_some() {
+            window.release(200);
+            window.record_ordered(now, 200);
+        }
+        unsent_count += 1;
+        while unsent_count > 0 && window.is_open(now, get_initial_cost(400)) {
+            unsent_count -= 1;
+            window.record_sent(200);
+            sent_times_ms.push_back(time_ms);
+        }
+    }
+    assert_eq!(unsent_count, 0);
 }
 
 #[test]
