@@ -132,6 +132,7 @@ impl Parameters {
             request_delay_ms: 550,
             certificate_delay_ms: 200,
             excluded_percent: 25,
+            withholds_resignation: 1,
             withholds_answers: 1,
             claimed_timeout_ms: 60_000,
             undelayed_proof_count: 1,
