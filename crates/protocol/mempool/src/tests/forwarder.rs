@@ -113,13 +113,8 @@ fn r1_unordered_requests_of_heavy_guests_do_not_block_a_light_guest() {
 #[test]
 fn r1_guests_together_have_at_most_one_full_window_in_flight() {
     let mut fixture = Fixture::new(1 << 20);
-    (1..4).flat_map(|member| (0..40).map(move |id| (member, id))).for_each(|(member, id)| {
-        fixture.insert_request(0, create_request(member, id, 1024)).unwrap();
-    });
-    // These acknowledgements open each guest's window to 20 requests.
-    let ordered: Vec<_> =
-        (1..4).flat_map(|member| (0..20).map(move |id| create_request(member, id, 1024))).collect();
-    fixture.handle_event(60_000, ChainEvent::Validated(create_batch(1, 1, &ordered)));
+    // Each guest's window admits one request, and the guests' rate 36 in this period.
+    (1..=40).for_each(|member| fixture.insert_request(0, create_request(member, 0, 1024)).unwrap());
     let forwards = (60_000..61_000).step_by(10).filter_map(|time_ms| fixture.poll_forward(time_ms));
     assert_eq!(forwards.flatten().count() * 1024, MAX_WINDOW_COST);
 }
@@ -171,4 +166,13 @@ fn r1_request_is_forwarded_again_once_a_slow_clock_accepts_its_expiry() {
         Some((time_ms, fixture.poll_forward(time_ms)?))
     });
     assert_eq!(Vec::from_iter(forwards), [(0, vec![0, 1]), (2000, vec![1])]);
+}
+
+#[test]
+fn r1_request_that_another_validator_forwarded_does_not_grow_the_window() {
+    let mut fixture = Fixture::new(1 << 20);
+    let requests: Vec<_> = (0..40).map(|id| create_request(0, id, 200)).collect();
+    requests.iter().for_each(|signed| fixture.insert_request(0, signed.clone()).unwrap());
+    fixture.handle_event(0, ChainEvent::Validated(create_batch(1, 1, &requests[..20])));
+    assert_eq!(fixture.poll_forward(0), Some(vec![20, 21]));
 }
