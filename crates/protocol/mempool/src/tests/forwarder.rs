@@ -113,8 +113,11 @@ fn r1_unordered_requests_of_heavy_guests_do_not_block_a_light_guest() {
 #[test]
 fn r1_guests_together_have_at_most_one_full_window_in_flight() {
     let mut fixture = Fixture::new(1 << 20);
-    // Each guest's window admits one request, and the guests' rate 36 in this period.
-    (1..=40).for_each(|member| fixture.insert_request(0, create_request(member, 0, 1024)).unwrap());
+    // Among two validators, the guests' initial window exceeds the limit.
+    fixture.forwarder.start_epoch(2, |_| true);
+    (1..4).flat_map(|member| (0..40).map(move |id| (member, id))).for_each(|(member, id)| {
+        fixture.insert_request(0, create_request(member, id, 1024)).unwrap();
+    });
     let forwards = (60_000..61_000).step_by(10).filter_map(|time_ms| fixture.poll_forward(time_ms));
     assert_eq!(forwards.flatten().count() * 1024, MAX_WINDOW_COST);
 }
