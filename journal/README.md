@@ -13,6 +13,7 @@ time. The current rules and figures are in [docs/](../docs), and [bugs/](bugs/RE
 - [Defences that feed an overload](overload-feedback.md)
 - [Rules version 2](rules-version-2.md)
 - [Request ids name their expiry](request-ids.md)
+- [A salt in each batch's proof](batch-salt.md)
 - [Finality after one quorum certificate](early-finality.md)
 - [Six halts from the protocol review](halts.md)
 - [Proposing ahead of the round](pipelining.md)

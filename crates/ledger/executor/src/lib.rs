@@ -14,8 +14,8 @@ use silverbrook_state::layout::{
 use silverbrook_state::{LazyState, State, StateError, Undo, derive_quotas};
 use silverbrook_types::limits::{MAX_BATCH_OPERATIONS, MAX_HEIGHT};
 use silverbrook_types::{
-    Account, BatchInput, BatchStatement, GenesisRoot, Height, MemberIndex, MemberOperation,
-    QuotaChange, RowOutcome, Transition,
+    Account, BatchInput, BatchSalt, BatchStatement, GenesisRoot, Height, MemberIndex,
+    MemberOperation, QuotaChange, RowOutcome, Transition,
 };
 
 /// Everything that the prover needs for one batch. It does not borrow the state.
@@ -27,6 +27,7 @@ pub struct Witness {
     pub quota_changes: Vec<QuotaChange>,
     pub operations: Vec<MemberOperation>,
     pub outcomes: Vec<RowOutcome>,
+    pub salt: Option<BatchSalt>,
     /// The account count before the batch.
     pub account_count: u32,
     /// The leaves that the batch accesses, before the batch, in order of index.
@@ -58,9 +59,15 @@ pub enum ExecutionError {
 impl Witness {
     pub fn get_statement(&self) -> BatchStatement<'_> {
         let Self {
-            transition, member_count, ref quota_changes, ref operations, ref outcomes, ..
+            transition,
+            member_count,
+            ref quota_changes,
+            ref operations,
+            ref outcomes,
+            salt,
+            ..
         } = *self;
-        BatchStatement { transition, member_count, quota_changes, operations, outcomes }
+        BatchStatement { transition, member_count, quota_changes, operations, outcomes, salt }
     }
 }
 
@@ -108,7 +115,9 @@ fn evaluate_input(
     input: &BatchInput,
 ) -> Result<Vec<RowOutcome>, ExecutionError> {
     // A quota change takes the row of one operation.
-    let count = input.quota_changes.len() + input.operations.len();
+    let count = input.quota_changes.len()
+        + input.operations.len()
+        + input.salt.map_or(0, |_| BatchSalt::ROW_COUNT);
     if count > MAX_BATCH_OPERATIONS {
         return Err(ExecutionError::TooManyOperations { count });
     }
@@ -124,10 +133,12 @@ pub fn collect_witness(
     input: impl Into<BatchInput>,
     outcomes: Vec<RowOutcome>,
 ) -> Witness {
-    let BatchInput { new_member_count, quota_changes, operations } = input.into();
+    let BatchInput { new_member_count, quota_changes, operations, salt } = input.into();
     let results = operations.iter().zip(&outcomes);
+    let salt_rows = salt.into_iter().flat_map(BatchSalt::list_rows);
     let addresses = (quota_changes.iter().flat_map(get_quota_addresses))
-        .chain(results.flat_map(|(operation, &outcome)| get_addresses(operation, outcome)));
+        .chain(results.flat_map(|(operation, &outcome)| get_addresses(operation, outcome)))
+        .chain(salt_rows.flat_map(|row| get_addresses(&row, BatchSalt::ROW_OUTCOME)));
     let (leaves, siblings) = collect_leaves(state, addresses);
     let root = state.root();
     Witness {
@@ -136,6 +147,7 @@ pub fn collect_witness(
         quota_changes,
         operations,
         outcomes,
+        salt,
         account_count: state.account_count(),
         leaves,
         siblings,

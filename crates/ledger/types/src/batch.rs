@@ -9,9 +9,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use crate::limits::{MAX_BATCH_EXTENSION_BYTES, MAX_BATCH_OPERATIONS};
 use crate::request::verify_signatures;
 use crate::{
-    Digest, GrantDecisions, Height, LaneKey, MemberOperation, MemberRegistry, Outcome, Request,
-    RequestError, RequestKey, RowOutcome, RulesError, Seal, SealError, SignedRequest, TaggedField,
-    TaggedList, Verdict, deserialize_requests, read_vector,
+    BatchSalt, Digest, GrantDecisions, Height, LaneKey, MemberOperation, MemberRegistry, Outcome,
+    Request, RequestError, RequestKey, RowOutcome, RulesError, Seal, SealError, SignedRequest,
+    TaggedField, TaggedList, Verdict, deserialize_requests, read_vector,
 };
 
 /// Stands before the request count of a batch with a seal, and is followed by the seal.
@@ -31,18 +31,20 @@ pub struct Batch {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum BatchField {
     Grants(GrantDecisions),
+    Salt(BatchSalt),
 }
 
 impl TaggedField for BatchField {
     fn get_tag(&self) -> u8 {
         match self {
             Self::Grants(_) => 0,
+            Self::Salt(_) => 1,
         }
     }
 
     fn get_rules_version(&self) -> u16 {
         match self {
-            Self::Grants(_) => 2,
+            Self::Grants(_) | Self::Salt(_) => 2,
         }
     }
 }
@@ -66,7 +68,9 @@ pub struct BatchKeys {
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum BatchError {
-    #[error("batch has {0} operations, which exceeds the limit of {MAX_BATCH_OPERATIONS}")]
+    #[error(
+        "batch has {0} operations and salt rows, which exceeds the limit of {MAX_BATCH_OPERATIONS}"
+    )]
     OperationCount(usize),
     #[error("batch has {0} bytes of request extensions; the limit is {MAX_BATCH_EXTENSION_BYTES}")]
     ExtensionBytes(usize),
@@ -123,7 +127,10 @@ impl Batch {
     }
 
     pub fn get_grant_decisions(&self) -> Option<&GrantDecisions> {
-        self.fields.iter().map(|BatchField::Grants(decisions)| decisions).next()
+        self.fields.iter().find_map(|field| match field {
+            BatchField::Grants(decisions) => Some(decisions),
+            BatchField::Salt(_) => None,
+        })
     }
 
     pub fn get_verdicts(&self) -> &[(u32, Verdict)] {
@@ -187,8 +194,10 @@ impl Batch {
                 .ok_or(SealError::Form)?;
             seal.check_form(members.epoch(), members.member_count())?;
         }
-        if self.count_operations() > MAX_BATCH_OPERATIONS {
-            return Err(BatchError::OperationCount(self.count_operations()));
+        let row_count =
+            self.count_operations() + self.get_salt().map_or(0, |_| BatchSalt::ROW_COUNT);
+        if row_count > MAX_BATCH_OPERATIONS {
+            return Err(BatchError::OperationCount(row_count));
         }
         let byte_count =
             self.requests.iter().map(|signed| signed.request.count_extension_bytes()).sum();

@@ -93,6 +93,10 @@ impl MemberRegistry {
         Rules::find(self.rules_version)
     }
 
+    pub fn salts_batches(&self) -> bool {
+        self.get_rules().is_ok_and(|rules| rules.salts_batches)
+    }
+
     /// The timeline that a request with keys must name. `None` until the first restart under rules
     /// version 2, so that the seal of those rules invalidates no request.
     pub fn get_timeline_id(&self) -> Option<TimelineId> {

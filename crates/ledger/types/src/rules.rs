@@ -18,6 +18,8 @@ pub struct Rules {
     pub binds_timeline: bool,
     /// Whether a request's id must name its expiry.
     pub binds_request_id: bool,
+    /// Whether a leader adds a [`BatchSalt`](crate::BatchSalt).
+    pub salts_batches: bool,
 }
 
 const RULES_1: Rules = Rules {
@@ -26,12 +28,14 @@ const RULES_1: Rules = Rules {
     max_request_operations: MAX_REQUEST_OPERATIONS,
     binds_timeline: false,
     binds_request_id: false,
+    salts_batches: false,
 };
 const RULES_2: Rules = Rules {
     version: 2,
     allows_circuit_1: false,
     binds_timeline: true,
     binds_request_id: true,
+    salts_batches: true,
     ..RULES_1
 };
 const TEST_RULES: Rules = Rules {

@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{Batch, Digest, MemberOperation, QuotaChange, RowOutcome, Transition};
+use crate::{Batch, BatchSalt, Digest, MemberOperation, QuotaChange, RowOutcome, Transition};
 
 /// What a batch applies to the state, in this order.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -11,6 +11,7 @@ pub struct BatchInput {
     pub new_member_count: usize,
     pub quota_changes: Vec<QuotaChange>,
     pub operations: Vec<MemberOperation>,
+    pub salt: Option<BatchSalt>,
 }
 
 /// From the previous root of `transition`, `quota_changes` and then `operations` have exactly
@@ -23,6 +24,7 @@ pub struct BatchStatement<'a> {
     pub quota_changes: &'a [QuotaChange],
     pub operations: &'a [MemberOperation],
     pub outcomes: &'a [RowOutcome],
+    pub salt: Option<BatchSalt>,
 }
 
 /// The public values of a [`BatchStatement`], which the history accumulator holds at its height.
@@ -30,7 +32,7 @@ pub struct BatchStatement<'a> {
 pub struct HistoryLeaf {
     pub transition: Transition,
     pub member_count: u16,
-    /// Binds the quota changes, the operations and their outcomes.
+    /// Binds the quota changes, the operations, their outcomes and the salt.
     pub operations_digest: [u8; 64],
 }
 
@@ -50,6 +52,7 @@ impl Batch {
             new_member_count: seal.map_or(0, |seal| seal.count_new_members()),
             quota_changes: seal.map(|seal| seal.list_quota_changes()).unwrap_or_default(),
             operations: self.collect_operations(),
+            salt: self.get_salt(),
         }
     }
 }
@@ -61,9 +64,16 @@ impl BatchInput {
         transition: Transition,
         outcomes: &'a [RowOutcome],
     ) -> BatchStatement<'a> {
-        let Self { new_member_count, quota_changes, operations } = self;
+        let Self { new_member_count, quota_changes, operations, salt } = self;
         let member_count = previous_member_count + new_member_count;
-        BatchStatement { transition, member_count, quota_changes, operations, outcomes }
+        BatchStatement {
+            transition,
+            member_count,
+            quota_changes,
+            operations,
+            outcomes,
+            salt: *salt,
+        }
     }
 }
 

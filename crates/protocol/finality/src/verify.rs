@@ -19,14 +19,14 @@ pub trait ProofSystem: Send + Sync {
         claim: &BatchProof,
     ) -> Result<Option<HistoryLeaf>, String>;
 
-    /// What a proof of `operations` costs under the current circuit.
+    /// What a proof of `operations` and a salt costs under the current circuit.
     fn estimate_cost(&self, operations: &[MemberOperation]) -> BatchCost;
 
     /// The cost of the largest class that [`Self::choose_batch_length`] fills.
     fn get_max_cost(&self) -> BatchCost;
 
     /// How many of a backlog's `operations` the leader should put in one batch, so that it fills a
-    /// size class whose work is at most `max_work_ms`.
+    /// size class whose work is at most `max_work_ms`, and leaves room for the salt.
     fn choose_batch_length(&self, operations: &[MemberOperation], max_work_ms: u64) -> usize;
 }
 

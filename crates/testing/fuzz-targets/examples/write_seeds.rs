@@ -170,7 +170,7 @@ fn list_batch_proofs() -> Seeds {
             operations.extend([create_transfer(0, 99, 1), opening]);
             let (genesis_root, input) = (
                 ledger.descriptor.compute_root(),
-                BatchInput { new_member_count: 0, quota_changes, operations },
+                BatchInput { new_member_count: 0, quota_changes, operations, salt: None },
             );
             let (witness, _) =
                 execute_batch(&mut ledger.state, genesis_root, Height(1), input).unwrap();

@@ -85,6 +85,7 @@ pub fn verify_batch_proof(mut input: &[u8]) -> bool {
     let operations: Vec<_> =
         operations.map(|(member, operation)| MemberOperation { member, operation }).collect();
     let statement = BatchStatement {
+        salt: None,
         transition: claim.transition,
         member_count: claim.member_count.into(),
         quota_changes: &claim.quota_changes,

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use silverbrook_replica::{BatchCost, Evidence, ProofSystem};
 use silverbrook_selector::{CircuitSelector, SizeClass};
 use silverbrook_types::{
-    Batch, BatchProof, Committee, Epoch, EpochHistory, HistoryLeaf, MemberOperation,
+    Batch, BatchProof, BatchSalt, Committee, Epoch, EpochHistory, HistoryLeaf, MemberOperation,
 };
 
 use crate::metrics::Metrics;
@@ -49,7 +49,7 @@ impl ProofSystem for StarkProofSystem {
     }
 
     fn estimate_cost(&self, operations: &[MemberOperation]) -> BatchCost {
-        self.get_cost(SizeClass::estimate(operations, self.account_count))
+        self.get_cost(SizeClass::estimate(&prepend_salt_rows(operations), self.account_count))
     }
 
     fn get_max_cost(&self) -> BatchCost {
@@ -61,9 +61,16 @@ impl ProofSystem for StarkProofSystem {
         let fitting =
             SizeClass::ALL.into_iter().filter(|&class| self.get_cost(class).work_ms <= max_work_ms);
         let class = fitting.fold(SizeClass::ALL[1], SizeClass::max);
-        let length = class.count_fitting_operations(operations, self.account_count);
-        SizeClass::choose_batch_length(&operations[..length], self.account_count)
+        let rows = prepend_salt_rows(operations);
+        let length = class.count_fitting_operations(&rows, self.account_count);
+        SizeClass::choose_batch_length(&rows[..length], self.account_count)
+            .saturating_sub(BatchSalt::ROW_COUNT)
     }
+}
+
+/// The size of a batch does not depend on the order of its rows, and every prefix must count these.
+fn prepend_salt_rows(operations: &[MemberOperation]) -> Vec<MemberOperation> {
+    [&BatchSalt::default().list_rows(), operations].concat()
 }
 
 /// With other circuits than its peers, a validator would reject their proofs and ban them.
@@ -97,4 +104,47 @@ pub(crate) fn check_packing_width(threads: ThreadConfig) -> Result<(), NodeError
         ));
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use silverbrook_selector::Circuit;
+    use silverbrook_state::State;
+    use silverbrook_types::limits::MAX_BATCH_OPERATIONS;
+    use silverbrook_types::*;
+
+    use super::*;
+
+    #[test]
+    fn full_batch_with_its_salt_stays_in_its_size_class() {
+        let keys = ValidatorKeys::from_seed(&[1; 32]);
+        let member = Member::new("member", 0, &keys, &TransferKey::from_seed(&[2; 32]));
+        let genesis = State::new(vec![Account::default()], vec![0])
+            .unwrap()
+            .describe_genesis(vec![member], Circuit::V2.get_proof_parameters());
+        let circuits = CircuitSelector::new(&EpochHistory::new(genesis).unwrap()).unwrap();
+        let system = StarkProofSystem::new(circuits, Arc::new(Metrics::new()), 1);
+        // With few accounts the operation table is full first, and with many the tree table.
+        for account_count in [2, 2_000_000] {
+            let create_row = |index: u32| {
+                let to = AccountId(index.wrapping_mul(2_654_435_761) % account_count);
+                Operation::Transfer(Transfer { to, ..Transfer::default() })
+                    .create_row(MemberIndex(0))
+            };
+            let backlog = Vec::from_iter((0..MAX_BATCH_OPERATIONS as u32).map(create_row));
+            let select_class = |length: usize| {
+                let rows = [&backlog[..length], &BatchSalt::default().list_rows()].concat();
+                (rows.len() <= MAX_BATCH_OPERATIONS)
+                    .then(|| SizeClass::select(&rows, &vec![RowOutcome::Invalid; rows.len()]))
+            };
+            for &class in &SizeClass::ALL[1..6] {
+                let cost = system.get_cost(class);
+                let length = system.choose_batch_length(&backlog, cost.work_ms);
+                assert_eq!(select_class(length), Some(class));
+                assert_ne!(select_class(length + 1), Some(class));
+                assert_eq!(system.estimate_cost(&backlog[..length]), cost);
+            }
+            assert!(select_class(system.choose_batch_length(&backlog, u64::MAX)).is_some());
+        }
+    }
 }

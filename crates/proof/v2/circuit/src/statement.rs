@@ -6,7 +6,7 @@ use silverbrook_state::layout::{get_quota_addresses, split_limbs};
 use silverbrook_tables::operations_digest::OperationFields;
 use silverbrook_tables::{OperationsDigest, PublicValues as TransitionValues, SizeClass};
 use silverbrook_types::limits::MAX_MEMBERS;
-use silverbrook_types::{BatchStatement, HistoryLeaf, QuotaChange};
+use silverbrook_types::{BatchSalt, BatchStatement, HistoryLeaf, QuotaChange};
 
 use crate::BatchError;
 
@@ -56,7 +56,15 @@ pub fn list_rows(statement: &BatchStatement) -> Result<Vec<OperationFields<Val>>
         ..Default::default()
     };
     let operations = OperationFields::encode_all(statement.operations, statement.outcomes)?;
-    Ok(statement.quota_changes.iter().map(encode_change).chain(operations).collect())
+    let salt_rows = statement.salt.into_iter().flat_map(BatchSalt::list_rows);
+    let salt_rows = salt_rows.map(|row| OperationFields::new(&row, BatchSalt::ROW_OUTCOME));
+    Ok(statement
+        .quota_changes
+        .iter()
+        .map(encode_change)
+        .chain(operations)
+        .chain(salt_rows)
+        .collect())
 }
 
 pub fn select_class(rows: &[OperationFields<Val>]) -> SizeClass {

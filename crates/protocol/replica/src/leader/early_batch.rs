@@ -57,6 +57,7 @@ impl EarlyBatch {
             && view.now.unix_ms < self.batch.timestamp_ms + view.settings.leader_timeout_ms
             && !view.history.has_duplicate(&self.batch)
             && view.grants.has_valid_decisions(&view.context.members, &self.batch)
+            && view.context.members.salts_batches() == previous_members.salts_batches()
             && requests
                 .all(|request| view.context.members.accepts_request_of(previous_members, request))
     }

@@ -5,9 +5,10 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use silverbrook_replica::{BatchCost, ProofSystem, ProveTask};
+use silverbrook_types::limits::MAX_BATCH_OPERATIONS;
 use silverbrook_types::{
-    Batch, BatchProof, Digest, Epoch, GenesisRoot, HistoryLeaf, MemberOperation, RowOutcome,
-    StateRoot, Transition,
+    Batch, BatchProof, BatchSalt, Digest, Epoch, GenesisRoot, HistoryLeaf, MemberOperation,
+    RowOutcome, StateRoot, Transition,
 };
 
 use super::{CpuMeter, Ledger};
@@ -52,7 +53,8 @@ impl ProofSystem for MockProofSystem {
     }
 
     fn choose_batch_length(&self, operations: &[MemberOperation], max_work_ms: u64) -> usize {
-        self.model.choose_batch_length(operations.len(), max_work_ms)
+        let length = self.model.choose_batch_length(operations.len(), max_work_ms);
+        length.min(MAX_BATCH_OPERATIONS - BatchSalt::ROW_COUNT)
     }
 }
 

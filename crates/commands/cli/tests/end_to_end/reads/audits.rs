@@ -41,9 +41,7 @@ fn history_path_needs_a_token_or_evidence_of_its_height() {
     }
 }
 
-// Known failure: the digest has no salt, so it depends only on the transfer, which can be guessed.
 #[test]
-#[should_panic(expected = "the paths show that the transfers are equal")]
 fn history_paths_do_not_reveal_that_two_transfers_are_equal() {
     let (_machine, workspace) = (lock_machine(), Workspace::new());
     let devnet = workspace.start_devnet("--accounts 8");
@@ -60,10 +58,12 @@ fn history_paths_do_not_reveal_that_two_transfers_are_equal() {
         decode_path(&path).unwrap().leaf
     });
     assert_ne!(first.transition, second.transition);
-    assert_ne!(
-        first.operations_digest, second.operations_digest,
-        "the paths show that the transfers are equal"
-    );
+    // The digest is two roots, and either could be compared alone.
+    for (first, second) in
+        first.operations_digest.chunks(32).zip(second.operations_digest.chunks(32))
+    {
+        assert_ne!(first, second, "the paths show that the transfers are equal");
+    }
 }
 
 #[test]

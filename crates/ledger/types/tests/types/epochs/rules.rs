@@ -115,6 +115,22 @@ fn successor_of_an_id_keeps_its_expiry_and_that_of_a_random_id_is_unchanged() {
 }
 
 #[test]
+fn salt_needs_rules_2_and_room_for_its_rows() {
+    let mut chain = TestChain::with_rules(1, Digest::default()).unwrap();
+    let mut batch =
+        Batch::new(vec![sign_request(&chain.epochs, false); limits::MAX_BATCH_OPERATIONS - 2]);
+    batch.add_salt();
+    assert_eq!(borsh::from_slice(&encode(&batch)).ok().as_ref(), Some(&batch));
+    let error = RulesError::NotActive { required: 2, active: 1 };
+    assert_eq!(batch.check_form(&chain.epochs.get_latest().members), Err(error.into()));
+    chain.seal_change(chain.approve_change(Authority::Quorum, vec![ACTIVATION], 0..3));
+    assert_eq!(batch.check_form(&chain.epochs.get_latest().members), Ok(()));
+    batch.requests.push(batch.requests[0].clone());
+    let error = BatchError::OperationCount(limits::MAX_BATCH_OPERATIONS + 1);
+    assert_eq!(batch.check_form(&chain.epochs.get_latest().members), Err(error));
+}
+
+#[test]
 fn rules_2_needs_circuit_2_and_an_unknown_version_is_named() {
     let error = RulesError::Circuit(2);
     assert_eq!(TestChain::with_rules(2, CIRCUIT_1_PARAMETERS).err(), Some(error.into()));

@@ -1,14 +1,15 @@
 //! A proof holds for one statement.
 
+use std::collections::HashSet;
+
 use silverbrook_circuit2::{BatchError, verify_batch};
-use silverbrook_executor::Witness;
+use silverbrook_executor::{Witness, execute_batch};
 use silverbrook_prover2::prove_batch;
-use silverbrook_types::BatchStatement;
 use silverbrook_types::limits::MAX_MEMBERS;
-use silverbrook_types::{MemberIndex, RowOutcome};
+use silverbrook_types::{Amount, BatchInput, BatchSalt, BatchStatement, MemberIndex, RowOutcome};
 
 use crate::fixtures::*;
-use crate::{create_change, create_witness};
+use crate::{create_change, create_input, create_witness};
 
 #[test]
 fn proof_fails_for_a_change_to_any_part_of_its_statement() {
@@ -45,4 +46,26 @@ fn proof_of_circuit_1_is_refused() {
     let witness = create_witness(&[], &create_mixed_batch());
     let proof = silverbrook_prover::prove_batch(&witness);
     assert!(matches!(verify_batch(&witness.get_statement(), &proof), Err(BatchError::Proof(_))));
+}
+
+#[test]
+fn salt_is_proved_and_changes_both_roots_of_the_operations_digest_but_no_outcome() {
+    for operations in [vec![create_transfer(0, 0, 1, 2)], create_mixed_batch()] {
+        let unsalted = create_witness(&[], &operations);
+        let mut roots = HashSet::new();
+        for amounts in [[0, 0], [1, u64::MAX], [u64::MAX, 1 << 63]] {
+            let salt = Some(BatchSalt(amounts.map(Amount)));
+            let input = BatchInput { salt, ..create_input(&[], &operations) };
+            let (witness, _) =
+                execute_batch(&mut create_state(), GENESIS_ROOT, HEIGHT, input).unwrap();
+            assert_eq!(
+                (witness.transition, &witness.outcomes),
+                (unsalted.transition, &unsalted.outcomes)
+            );
+            let proof = prove_batch(&witness);
+            let leaf = verify_batch(&witness.get_statement(), &proof).unwrap();
+            assert!(leaf.operations_digest.chunks(32).all(|root| roots.insert(root.to_vec())));
+            assert!(verify_batch(&unsalted.get_statement(), &proof).is_err());
+        }
+    }
 }
