@@ -2,6 +2,7 @@
 
 pub mod commands;
 mod gateway;
+mod grants;
 mod packed_receipts;
 mod rate_profile;
 mod recorder;

@@ -83,6 +83,7 @@ mod tests {
         let (from, to, amount) = (AccountId(0), AccountId(1), Amount(1));
         let transfer = ScheduledTransfer { offset_ms: 0, from, to, amount };
         let create_row = |index| LoadRow {
+            grant_id: None,
             row_index: 2 * index,
             member: MemberIndex(0),
             member_row_index: index,

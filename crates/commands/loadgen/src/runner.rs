@@ -12,7 +12,7 @@ use serde::Serialize;
 use silverbrook_cli_support::table::receipts::RowStatus;
 use silverbrook_cli_support::table::transfers::ScheduledTransfer;
 use silverbrook_client::Client;
-use silverbrook_types::{AccountId, MemberIndex, Operation, Transfer};
+use silverbrook_types::{AccountId, GrantId, MemberIndex, Operation, Transfer};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::{sleep_until, timeout};
@@ -34,6 +34,8 @@ pub struct LoadRow {
     /// Among the member's rows.
     pub member_row_index: usize,
     pub transfer: ScheduledTransfer,
+    /// Present if `member` is the grantee of the debited account.
+    pub grant_id: Option<GrantId>,
 }
 
 #[derive(Debug, Serialize)]
@@ -160,11 +162,6 @@ pub async fn send_reads(
 
 fn create_operation(row: &LoadRow) -> Operation {
     let ScheduledTransfer { from, to, amount, .. } = row.transfer;
-    Operation::Transfer(Transfer {
-        from,
-        to,
-        amount,
-        reference: row.row_index as u64,
-        linked: false,
-    })
+    let transfer = Transfer { from, to, amount, reference: row.row_index as u64, linked: false };
+    Operation::from_debit(transfer, row.grant_id)
 }

@@ -8,7 +8,7 @@ use rand::rngs::Xoshiro256PlusPlus;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use silverbrook_executor::execute_batch;
-use silverbrook_reference_ledger::{LedgerWithGrants, ReferenceLedger};
+use silverbrook_reference_ledger::{GrantGenerator, LedgerWithGrants, ReferenceLedger};
 use silverbrook_state::State;
 use silverbrook_types::limits::{MAX_GRANT_LIFETIME_MS, MAX_MEMBER_GRANTS, MAX_REQUEST_BYTES};
 use silverbrook_types::*;
@@ -481,71 +481,36 @@ fn random_batches_follow_the_sequential_model() {
     let mut statuses = Vec::new();
     for seed in 0..200 {
         let (mut ledger, mut rng) = (Ledger::new(), Xoshiro256PlusPlus::seed_from_u64(seed));
-        let mut known = vec![(GrantId([0xff; 16]), 0, 0)];
+        let list_accounts =
+            |member: u16| [member, member + MEMBER_COUNT].map(|id| AccountId(id.into())).into();
+        let mut generator = GrantGenerator::new((0..MEMBER_COUNT).map(list_accounts).collect(), 30);
         for _ in 0..60 {
             ledger.timestamp_ms += rng.random_range(0..3);
             if rng.random_ratio(1, 15) {
                 let member = MemberIndex(rng.random_range(0..MEMBER_COUNT));
-                let grant_id = known.choose(&mut rng).unwrap().0;
+                let grant_id = generator.draw_grant(&mut rng, member).id;
                 let actions = [Action::RevokeTransferKey { member }, Action::EndGrant { grant_id }];
                 ledger.execute_seal(actions.choose(&mut rng).unwrap().clone());
                 continue;
             }
             let mut requests = Vec::new();
             for _ in 0..rng.random_range(0..6) {
-                let signer = rng.random_range(0..MEMBER_COUNT);
-                let operations = draw_operations(&mut rng, signer, ledger.timestamp_ms, &known);
-                let request = ledger.create_request(signer, &operations);
-                if let Operation::CreateGrant { terms, .. } = operations[0] {
-                    known.push((ledger.compute_id(&request), terms.account.0, terms.grantee.0));
+                let signer = MemberIndex(rng.random_range(0..MEMBER_COUNT));
+                let mut operations =
+                    Vec::from_iter(rng.random_ratio(1, 50).then_some(Operation::OpenAccount));
+                for _ in 0..rng.random_range(1..4) {
+                    operations.extend(generator.draw_operations(
+                        &mut rng,
+                        signer,
+                        ledger.timestamp_ms,
+                    ));
                 }
-                requests.push(request);
+                let signed = requests.push_mut(ledger.create_request(signer.0, &operations));
+                generator.record_request(ledger.members.genesis_root(), &signed.request);
             }
             statuses.extend(ledger.execute_requests(requests).iter().map(|it| it.as_str()));
         }
     }
     // Each status but `grant_limit_exceeded`.
     assert_eq!(statuses.iter().unique().count(), 11, "{:?}", statuses.iter().counts());
-}
-
-/// `known` has the id, the account and the grantee of the grants that may exist.
-fn draw_operations(
-    rng: &mut Xoshiro256PlusPlus,
-    signer: u16,
-    now_ms: u64,
-    known: &[(GrantId, u32, u16)],
-) -> Vec<Operation> {
-    let recent = &known[known.len().saturating_sub(12)..];
-    let own = recent.iter().copied().filter(|grant| grant.2 == signer).collect_vec();
-    let mut operations = Vec::new();
-    for _ in 0..rng.random_range(1..4) {
-        let draw_account = |rng: &mut Xoshiro256PlusPlus| match rng.random_ratio(4, 5) {
-            true => u32::from(signer + MEMBER_COUNT * rng.random_range(0..2)),
-            false => rng.random_range(0..ACCOUNT_COUNT + 3),
-        };
-        let draw_grant = |rng: &mut Xoshiro256PlusPlus| {
-            let grant = own.choose(rng).filter(|_| rng.random_ratio(3, 4));
-            *grant.or(recent.choose(rng)).unwrap()
-        };
-        match rng.random_range(0..10) {
-            0..3 => {
-                let grantee = (signer + rng.random_range(1..MEMBER_COUNT)) % MEMBER_COUNT;
-                let expiry_ms = now_ms + rng.random_range(0..30);
-                operations.push(create_grant(draw_account(rng), grantee, expiry_ms, rng.random()));
-            }
-            3 => operations.push(Operation::EndGrant(draw_grant(rng).0)),
-            4 if rng.random_ratio(1, 10) => operations.push(Operation::OpenAccount),
-            _ => operations.extend((0..rng.random_range(1..4)).rev().map(|remaining_count| {
-                let (id, account, _) = draw_grant(rng);
-                let (from, id) = match rng.random_range(0..8) {
-                    0..3 => (draw_account(rng), None),
-                    3 => (draw_account(rng), Some(id)),
-                    _ => (account, Some(id)),
-                };
-                let to = rng.random_range(0..ACCOUNT_COUNT + 1);
-                create_leg(from, to, rng.random_range(0..70), id, remaining_count > 0)
-            })),
-        }
-    }
-    operations
 }

@@ -10,12 +10,14 @@ use silverbrook_audit::{MAX_BUNDLE_BYTES, verify_bundle};
 use silverbrook_cli_support::history::retry_call;
 use silverbrook_client::{CallError, Client, Completion, Endpoint, get_unix_time_ms};
 use silverbrook_state::AccountProof;
+use silverbrook_types::limits::MAX_CLOCK_DRIFT_MS;
 use silverbrook_types::{
     AccountId, FinalityCertificate, FinalityHeader, Height, SignedRequest, ValidatorIndex, encode,
 };
 use tokio::time::timeout;
 
 use crate::record::{Audit, Call, FinalView, Read, Record, Response, SentRequest, Submission};
+use crate::requests::MAX_GRANT_LIFETIME_MS;
 
 /// The `wait_ms` of a call to a single validator.
 const WAIT_MS: u64 = 500;
@@ -39,6 +41,11 @@ impl Recorder {
         timeout: Duration,
     ) -> anyhow::Result<Self> {
         let table = client.get_all_accounts(Height(0), timeout).await?;
+        if table.header().grant_root.is_some() {
+            // The model starts without grants, so those of an earlier run have to expire.
+            tokio::time::sleep(Duration::from_millis(MAX_GRANT_LIFETIME_MS + MAX_CLOCK_DRIFT_MS))
+                .await;
+        }
         let value = AccountTable {
             accounts: table.accounts().to_vec(),
             quotas: table.state().quotas().to_vec(),

@@ -3,6 +3,7 @@
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
 use silverbrook_client::get_unix_time_ms;
+use silverbrook_reference_ledger::GrantGenerator;
 use silverbrook_types::{
     Account, AccountId, Amount, GenesisRoot, MemberIndex, Operation, Request, RequestId,
     RequestKey, SignedRequest, Transfer, TransferKey,
@@ -13,6 +14,7 @@ pub const MEAN_OPERATION_COUNT: f64 = (1 + MAX_OPERATION_COUNT) as f64 / 2.0;
 pub const LONG_EXPIRY_MS: u64 = 30_000;
 /// An expiry up to this value races with ordering.
 pub const SHORT_EXPIRY_MS: u64 = 2_000;
+pub const MAX_GRANT_LIFETIME_MS: u64 = 8_000;
 const INVALID_EXPIRY_MS: u64 = 86_400_000;
 
 pub struct RequestGenerator {
@@ -21,22 +23,29 @@ pub struct RequestGenerator {
     keys: Vec<TransferKey>,
     accounts: Vec<Account>,
     ids_by_owner: Vec<Vec<AccountId>>,
+    /// With random numbers of its own, so that a seed gives the same transfers under any rules.
+    grants: Option<(GrantGenerator, Xoshiro256PlusPlus)>,
 }
 
 impl RequestGenerator {
-    /// `keys` holds every member's transfer key, by index.
+    /// `keys` holds every member's transfer key, by index. `has_grants` needs rules version 2.
     pub fn new(
         seed: u64,
         genesis_root: GenesisRoot,
         keys: Vec<TransferKey>,
         accounts: Vec<Account>,
+        has_grants: bool,
     ) -> Self {
         let mut ids_by_owner = vec![Vec::new(); keys.len()];
         for (id, account) in (0..).zip(&accounts) {
             ids_by_owner[account.owner.as_usize()].push(AccountId(id));
         }
         let rng = Xoshiro256PlusPlus::seed_from_u64(seed);
-        Self { rng, genesis_root, keys, accounts, ids_by_owner }
+        let grants = (has_grants && keys.len() > 1).then(|| {
+            let generator = GrantGenerator::new(ids_by_owner.clone(), MAX_GRANT_LIFETIME_MS);
+            (generator, Xoshiro256PlusPlus::seed_from_u64(!seed))
+        });
+        Self { rng, genesis_root, keys, accounts, ids_by_owner, grants }
     }
 
     pub fn draw_member(&mut self) -> MemberIndex {
@@ -59,7 +68,15 @@ impl RequestGenerator {
             let linked = remaining_count > 0 && self.rng.random_ratio(1, 5);
             operations.push(Operation::Transfer(self.create_transfer(key.member, linked)));
         }
-        let request = Request::new(key, expiry_ms, operations);
+        let mut request = Request::new(key, expiry_ms, operations);
+        if let Some((generator, rng)) = &mut self.grants {
+            request.operations.extend(generator.draw_operations(
+                rng,
+                key.member,
+                get_unix_time_ms(),
+            ));
+            generator.record_request(self.genesis_root, &request);
+        }
         request.sign(self.genesis_root, &self.keys[key.member.as_usize()])
     }
 

@@ -3,8 +3,10 @@
 //!
 //! Invariant: it shares no logic with the executor or the circuits, and no validator runs it.
 
+mod generator;
 mod grants;
 
+pub use generator::GrantGenerator;
 pub use grants::LedgerWithGrants;
 use silverbrook_types::{
     Account, AccountId, Amount, MemberIndex, MemberOperation, RowOperation, RowOutcome, Transfer,

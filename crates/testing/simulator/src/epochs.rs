@@ -143,11 +143,15 @@ impl Simulation<'_> {
             key: borsh::BorshDeserialize::deserialize_reader(&mut std::io::repeat(0))
                 .expect("any bytes encode a key"),
         });
+        let revocation = (self.scenario.workload.grant_percent > 0).then(|| {
+            let member = MemberIndex(self.rng.random_range(0..self.scenario.validator_count));
+            Action::RevokeTransferKey { member }
+        });
         let proposal = ChangeProposal {
             authority: Authority::Quorum,
             sequence: 0,
             expiry_ms: u64::MAX,
-            actions: removals.chain(rotations).collect(),
+            actions: removals.chain(rotations).chain(revocation).collect(),
         };
         let change = Arc::new(ApprovedChange { proposal, approvals: Vec::new() });
         (0..self.machines.len())

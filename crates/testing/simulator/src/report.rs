@@ -78,6 +78,9 @@ pub struct Report {
     /// Times that a validator stored the flag that it is recovering.
     pub recovery_count: u64,
     pub seal_count: u64,
+    /// Finalized transfers that a grant permitted, and operations that the grant rules denied.
+    pub delegated_count: usize,
+    pub denial_count: usize,
     pub handover_crash_count: u64,
     /// How often a removed validator has started again with a new key.
     pub readmission_count: u64,

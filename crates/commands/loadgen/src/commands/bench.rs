@@ -25,6 +25,7 @@ use tokio::sync::Semaphore;
 
 use crate::gateway::{GatewayReport, GatewayTarget};
 use crate::get_signer;
+use crate::grants::{Delegations, GrantArguments};
 use crate::packed_receipts::write_packed_receipts;
 use crate::recorder::list_statuses;
 use crate::replay::{check_by_replay, collect_balances};
@@ -92,6 +93,8 @@ pub struct Arguments {
     #[arg(long, value_name = "SECONDS", value_parser = parse_non_negative, help_heading = "Several machines")]
     start_at: Option<f64>,
     #[command(flatten)]
+    grants: GrantArguments,
+    #[command(flatten)]
     workload: Workload,
 }
 
@@ -115,6 +118,7 @@ struct Signers {
     accounts: Arc<[Account]>,
     member_count: usize,
     members: RangeInclusive<u16>,
+    delegations: Arc<Delegations>,
 }
 
 impl Signers {
@@ -124,11 +128,21 @@ impl Signers {
     ) -> impl Iterator<Item = LoadRow> {
         let mut row_counts = vec![0; usize::from(*self.members.end()) + 1];
         transfers.enumerate().filter_map(move |(row_index, transfer)| {
-            let member = get_signer(&self.accounts, self.member_count, transfer.from);
+            let grant = self.delegations.0.get(&transfer.from);
+            let member = grant.map_or_else(
+                || get_signer(&self.accounts, self.member_count, transfer.from),
+                |grant| grant.terms.grantee,
+            );
             self.members.contains(&member.0).then(|| {
                 let member_row_index = row_counts[member.as_usize()];
                 row_counts[member.as_usize()] += 1;
-                LoadRow { row_index, member, member_row_index, transfer }
+                LoadRow {
+                    row_index,
+                    member,
+                    member_row_index,
+                    transfer,
+                    grant_id: grant.map(|grant| grant.id),
+                }
             })
         })
     }
@@ -171,7 +185,16 @@ impl Arguments {
             "--members must be within 0-{}",
             member_count - 1
         );
-        let signers = Signers { accounts: accounts.into(), member_count, members: members.clone() };
+        let run_duration = schedule.duration + self.timeout;
+        let delegations =
+            self.grants.create_grants(&session, &accounts, members.clone(), run_duration);
+        let delegations = Arc::new(delegations.await?);
+        let signers = Signers {
+            accounts: accounts.into(),
+            member_count,
+            members: members.clone(),
+            delegations,
+        };
         let iterate_rows = || signers.clone().select_rows(transfers.iter().copied());
 
         let Schedule { transfer_count, duration, .. } = schedule;
@@ -245,7 +268,7 @@ impl Arguments {
             output.verified = Some(verdict.is_ok());
         }
         print_json(&output)?;
-        verdict
+        verdict.and(signers.delegations.end_grants(&session).await)
     }
 
     fn create_senders(

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 
 use itertools::Itertools;
 use silverbrook_state::State;
-use silverbrook_types::{Batch, FinalityHeader, Receipt};
+use silverbrook_types::{Batch, FinalityHeader, GrantTable, MemberRegistry, Receipt};
 
 use super::model::Model;
 use super::{Violations, require};
@@ -25,6 +25,7 @@ pub fn check_by_replay(
     let mut batches = receipts.into_group_map_by(|(_, receipt)| receipt.height);
     let mut reads = record.reads.iter().into_group_map_by(|read| read.certificate.statement.height);
     let mut model = Model::new(&record.initial_state.value);
+    let (members, mut grants) = (MemberRegistry::new(&record.genesis), GrantTable::default());
     let account_count = record.initial_state.value.accounts.len();
     let root_stride = (account_count * headers.len()).div_ceil(MAX_HASHED_ACCOUNTS).max(1);
 
@@ -32,10 +33,13 @@ pub fn check_by_replay(
         let height = header.height;
         let link = record.seals.iter().find(|link| header.is_seal && link.header() == header);
         let mut batch = Batch { seal: link.map(|link| link.seal.clone()), ..Batch::default() };
+        model.0.start_batch(header.timestamp_ms, batch.seal.as_deref());
         for (&index, receipt) in batches.remove(&height).unwrap_or_default() {
             let signed = &record.requests[index].signed;
-            let (actual, expected) =
-                (&receipt.leaf.outcomes, model.execute_request(&signed.request));
+            let (actual, expected) = (
+                &receipt.leaf.outcomes,
+                model.0.execute_request(members.genesis_root(), &signed.request),
+            );
             require!(
                 violations,
                 P6,
@@ -44,6 +48,9 @@ pub fn check_by_replay(
             );
             batch.requests.push(signed.clone());
         }
+        // Only the digest needs the verdicts. The model has checked what they mean.
+        batch.set_grant_decisions(grants.decide_batch(&members, header.timestamp_ms, &batch));
+        grants = grants.apply_batch(header.timestamp_ms, &batch);
         // An equal digest shows that the batch holds no forged, repeated or expired request.
         if header_index > 0 && batch.compute_digest() != header.batch_digest {
             let count = batch.requests.len();
@@ -56,6 +63,14 @@ pub fn check_by_replay(
             );
             return;
         }
+        let is_bound = grants.check_root(header).is_ok()
+            && grants.iterate_grants().eq(model.0.grants.values());
+        require!(
+            violations,
+            P7,
+            header_index == 0 || is_bound,
+            "the grants of height {height} differ from the replay"
+        );
         for Read { call, id, account, .. } in reads.remove(&height).unwrap_or_default() {
             let expected = Ok(model.get_account(*id));
             require!(

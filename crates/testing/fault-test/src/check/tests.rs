@@ -100,7 +100,7 @@ impl Ledger {
     fn finalize_request(&mut self, request_index: usize) {
         let request = &self.record.requests[request_index].signed.request;
         let rows: Vec<_> = request.iterate_operations().collect();
-        let outcomes = self.model.0.execute_operations(&rows);
+        let outcomes = self.model.0.ledger.execute_operations(&rows);
         self.finalize_outcomes(request_index, &outcomes);
     }
 
@@ -306,8 +306,10 @@ fn model_reverts_a_failed_group_and_enforces_the_quota() {
         Operation::OpenAccount,
         create_transfer(0, 4, 90, false),
     ];
-    let outcomes =
-        model.execute_request(&Request { operations, ..record.requests[0].signed.request.clone() });
+    let outcomes = model.0.execute_request(
+        Default::default(),
+        &Request { operations, ..record.requests[0].signed.request.clone() },
+    );
     use silverbrook_types::Outcome::*;
     assert_eq!(
         outcomes,

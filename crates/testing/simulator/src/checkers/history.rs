@@ -2,9 +2,10 @@
 
 use std::collections::HashMap;
 
+use silverbrook_reference_ledger::LedgerWithGrants;
 use silverbrook_types::{
     BatchId, CertifiedSeal, Committee, Epoch, FinalityCertificate, FinalityHeader, FinalizedBatch,
-    Height, MemberRegistry, ReceiptTree, Record, Request, RequestKey, ValidatorIndex,
+    GrantTable, Height, MemberRegistry, ReceiptTree, Record, Request, RequestKey, ValidatorIndex,
 };
 
 use super::votes::VoteLog;
@@ -23,6 +24,8 @@ pub struct SafetyChecker {
     /// The first entry that an honest validator stored for each height.
     history: Vec<HistoryEntry>,
     ledger: Ledger,
+    /// It executes the signed operations, where `ledger` executes the rows that the leader chose.
+    model: LedgerWithGrants,
     request_heights: HashMap<RequestKey, Height>,
 }
 
@@ -34,6 +37,7 @@ impl SafetyChecker {
             history: Vec::new(),
             epochs: vec![MockEpoch::new(committee.clone(), Default::default())],
             ledger: Ledger::new(committee.size() as u16),
+            model: Ledger::new(committee.size() as u16).to_model(),
             request_heights: HashMap::new(),
             committee,
             members,
@@ -123,6 +127,7 @@ impl SafetyChecker {
         }
         self.check_link(header)?;
         self.check_execution(finalized)?;
+        self.check_grants(finalized)?;
         self.check_requests(finalized, clients)?;
         self.finalized_heights.insert(header.batch_id, header.height);
         if let Some(link) = finalized.get_certified_seal() {
@@ -170,6 +175,17 @@ impl SafetyChecker {
             )?;
         }
         Ok(())
+    }
+
+    fn check_grants(&mut self, finalized: &FinalizedBatch) -> Result<(), Violation> {
+        let (header, root) = (finalized.header(), self.committee.genesis_root());
+        self.model.start_batch(header.timestamp_ms, finalized.batch.seal.as_deref());
+        let requests = finalized.batch.requests.iter().map(|signed| &signed.request);
+        let expected = Vec::from_iter(requests.flat_map(|it| self.model.execute_request(root, it)));
+        let table = GrantTable::from_grants(&Vec::from_iter(self.model.grants.values().copied()));
+        let is_equal = finalized.derive_outcomes() == expected
+            && table.is_some_and(|table| table.check_root(header).is_ok());
+        Property::Authority.require(is_equal, || format!("{header:?} breaks the grant rules"))
     }
 
     fn check_execution(&mut self, finalized: &FinalizedBatch) -> Result<(), Violation> {

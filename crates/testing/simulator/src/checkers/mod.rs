@@ -26,6 +26,8 @@ pub enum Property {
     ProvedState,
     /// P7: each finalized request is signed by its member, unexpired and finalized once.
     AtMostOnce,
+    /// P7: only the owner or a grantee debits an account, and under a lock only the grantee.
+    Authority,
     /// An honest validator never contradicts its own vote, timeout or proposal.
     NoDoubleVote,
     /// An honest validator is never banned, accused or made to recover without a cause.

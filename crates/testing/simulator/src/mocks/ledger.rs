@@ -1,8 +1,8 @@
 //! The reference ledger with a few accounts, no quotas and a cheap state root.
 
-use silverbrook_reference_ledger::ReferenceLedger;
+use silverbrook_reference_ledger::{LedgerWithGrants, ReferenceLedger};
 use silverbrook_types::{
-    Account, AccountOwners, Amount, Batch, Digest, MemberIndex, RowOutcome, StateRoot,
+    Account, AccountId, AccountOwners, Amount, Batch, Digest, MemberIndex, RowOutcome, StateRoot,
 };
 
 /// Member `i` owns the accounts from `i * ACCOUNTS_PER_MEMBER` on.
@@ -24,6 +24,15 @@ impl Ledger {
 
     pub fn list_owners(member_count: u16) -> AccountOwners {
         Self::new(member_count).0.accounts.iter().map(|account| account.owner).collect()
+    }
+
+    pub fn list_accounts(member: u16) -> Vec<AccountId> {
+        let first_id = u32::from(member) * ACCOUNTS_PER_MEMBER;
+        (first_id..first_id + ACCOUNTS_PER_MEMBER).map(AccountId).collect()
+    }
+
+    pub fn to_model(&self) -> LedgerWithGrants {
+        LedgerWithGrants::new(self.0.clone())
     }
 
     pub fn compute_root(&self) -> StateRoot {

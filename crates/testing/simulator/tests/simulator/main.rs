@@ -9,6 +9,7 @@ mod epochs;
 mod faults;
 mod fuzz;
 mod gates;
+mod grants;
 mod leaders;
 mod model_check;
 mod overload;
