@@ -12,6 +12,7 @@ time. The current rules and figures are in [docs/](../docs), and [bugs/](bugs/RE
 - [Judging a leader by what it controls](leader-replacement.md)
 - [Defences that feed an overload](overload-feedback.md)
 - [Rules version 2](rules-version-2.md)
+- [Grants without a new circuit](grants.md)
 - [Request ids name their expiry](request-ids.md)
 - [A salt in each batch's proof](batch-salt.md)
 - [Finality after one quorum certificate](early-finality.md)

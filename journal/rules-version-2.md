@@ -28,4 +28,4 @@ The code had one constant for the rules version. Raising it would have refused e
 - The compact encoding uses the same marker bit as Borsh. With another bit, a member index with bit 14 would have decoded, and two
   different batches could have had one digest.
 
-Headers have no tagged field yet, so they have no marker.
+Headers got their first tagged field, and with it a marker, for [grants](grants.md).

@@ -38,7 +38,9 @@ class Gateway:
         data = None if body is None else json.dumps(body).encode()
         for _ in range(RETRY_COUNT):
             try:
-                with urlopen(Request(f"{self.url}/v1/{path}", data, headers)) as response:
+                with urlopen(
+                    Request(f"{self.url}/v1/{path}", data, headers)
+                ) as response:
                     return json.load(response)
             except HTTPError as error:
                 if error.code < 500:
@@ -120,7 +122,9 @@ def settle_period(operator, period, positions):
     """Settles each member's net position, and covers a shortfall from that member's collateral."""
     grants = read_grants(operator)
     debits = [(grants[member, False], -net) for member, net in positions if net <= 0]
-    credits = [(grants[member, False]["account"], net) for member, net in positions if net > 0]
+    credits = [
+        (grants[member, False]["account"], net) for member, net in positions if net > 0
+    ]
     settlement = create_settlement(period, debits, credits)
     predictions = operator.send_call("transfers/dry-run", settlement)["results"]
     covered = []
@@ -135,7 +139,9 @@ def settle_period(operator, period, positions):
         key = f"{period}-uncovered"
         operator.submit_call("transfers", settlement, key, "insufficient_funds")
         check_equal(read_balances(operator), list_balances(grants), key)
-    operator.submit_call("transfers", create_settlement(period, covered, credits), period)
+    operator.submit_call(
+        "transfers", create_settlement(period, covered, credits), period
+    )
     check_equal(operator.get_balance(CLEARING_ACCOUNT), 0, "the clearing account")
     print(f"{period}: settled; the balances are {read_balances(operator)}")
 
@@ -157,7 +163,9 @@ def run_market(directory):
     for trader in traders:
         join_market(trader)
     settle_period(operator, "period-1", [(1, -1500), (2, 0), (3, 1500)])
-    check_equal(read_balances(operator), [4500, 4000, 6000, 4000, 7500, 4000], "period-1")
+    check_equal(
+        read_balances(operator), [4500, 4000, 6000, 4000, 7500, 4000], "period-1"
+    )
 
     # Member 2 owes more than it has, and cannot withdraw its collateral first.
     defaulter = traders[1]

@@ -8,10 +8,11 @@ use silverbrook_state::State;
 use silverbrook_types::limits::{KEY_WINDOW_MS, MAX_EXPIRY_MS, RULES_VERSION};
 use silverbrook_types::{
     Account, AccountId, AccountOwners, Amount, Batch, BatchError, Call, CallHeader, Committee,
-    Digest, EpochHistory, FinalityCertificate, FinalizedBatch, GenesisDescriptor, HeaderVersion,
-    Height, KeyDigest, Lane, LaneError, LaneState, LaneTable, Member, MemberIndex, Operation,
-    ProvedBatch, Request, RequestError, RequestExtension, RequestId, RequestKey, RowOutcome, Salt,
-    SignedRequest, StateRoot, Transfer, TransferKey, ValidatorKeys,
+    Digest, EpochHistory, FinalityCertificate, FinalizedBatch, GenesisDescriptor, GrantRootError,
+    GrantTable, GrantTerms, HeaderVersion, Height, KeyDigest, Lane, LaneError, LaneState,
+    LaneTable, Member, MemberIndex, Operation, ProvedBatch, Request, RequestError,
+    RequestExtension, RequestId, RequestKey, RowOutcome, Salt, SignedRequest, StateRoot, Transfer,
+    TransferKey, ValidatorKeys,
 };
 
 const EXPIRY_MS: u64 = 5_000;
@@ -22,6 +23,7 @@ struct History {
     epochs: EpochHistory,
     state: State,
     lanes: Arc<LaneState>,
+    grants: GrantTable,
     batches: Vec<FinalizedBatch>,
 }
 
@@ -56,6 +58,7 @@ impl History {
             epochs: EpochHistory::new(genesis.clone()).unwrap(),
             state,
             lanes,
+            grants: GrantTable::default(),
             batches: Vec::new(),
         }
     }
@@ -70,13 +73,20 @@ impl History {
     }
 
     fn append_batch(&mut self, timestamp_ms: u64, requests: Vec<SignedRequest>) {
-        let batch = Arc::new(Batch::new(requests));
+        let (mut batch, members) = (Batch::new(requests), &self.epochs.get_latest().members);
+        batch.set_grant_decisions(self.grants.decide_batch(members, timestamp_ms, &batch));
+        self.append_unchecked(timestamp_ms, batch);
+    }
+
+    fn append_unchecked(&mut self, timestamp_ms: u64, batch: Batch) {
+        self.grants = self.grants.apply_batch(timestamp_ms, &batch);
+        let batch = Arc::new(batch);
         let operations = batch.collect_operations();
         let outcomes = compute_outcomes(&self.state, &operations).unwrap();
         self.state.apply_outcomes(&operations, &outcomes).unwrap();
         let genesis = FinalityCertificate::genesis(&self.committee).into_inner();
         let proved = ProvedBatch {
-            grant_root: None,
+            grant_root: self.grants.compute_root(),
             epoch: Default::default(),
             batch_id: genesis.statement.batch_id,
             round: genesis.statement.round,
@@ -174,6 +184,31 @@ fn debit_that_the_owner_did_not_sign_is_detected_with_and_without_replay() {
     history.expect_violation(1, BatchError::from(RequestError::Signature(MemberIndex(0))));
     let verifier = HistoryVerifier::without_replay(history.epochs.clone());
     assert_eq!(verifier.verify_batch(&history.batches[0]).err(), history.verify_batches().err());
+}
+
+#[test]
+fn debit_of_a_locked_account_or_a_dropped_lock_is_detected() {
+    let create_history = || {
+        let mut history = History::new();
+        let (account, grantee) = (AccountId(0), MemberIndex(1));
+        let terms = GrantTerms { account, grantee, expiry_ms: EXPIRY_MS, is_locked: true };
+        let operations = vec![Operation::CreateGrant { terms, reference: 0 }];
+        let request = Request { operations, ..history.sign_transfer(1, 0, EXPIRY_MS).request };
+        history.append_batch(
+            100,
+            vec![request.sign(history.committee.genesis_root(), &create_key(0))],
+        );
+        history
+    };
+    let [mut honest, mut debited, mut dropped] = [(); 3].map(|()| create_history());
+    let withdrawal = vec![honest.sign_transfer(2, 30, EXPIRY_MS)];
+    honest.append_batch(200, withdrawal.clone());
+    assert_eq!(honest.verify_batches(), Ok(Some(create_state([100, 100]).root())));
+    debited.append_unchecked(200, Batch::new(withdrawal));
+    debited.expect_violation(2, BatchError::Verdicts);
+    dropped.grants = GrantTable::default();
+    dropped.append_batch(200, Vec::new());
+    dropped.expect_violation(2, GrantRootError(Height(2)));
 }
 
 #[test]

@@ -13,6 +13,8 @@ use silverbrook_types::*;
 
 use crate::support::check_seeds;
 
+type Forgery = fn(&mut Vec<(u32, Verdict)>);
+
 const SEAL_INTERVAL_MS: usize = 1370;
 
 fn add_grants_and_seals(mut scenario: Scenario) -> Scenario {
@@ -28,7 +30,11 @@ fn grants_follow_the_model_through_kills_wipes_seals_and_changes_of_leader() {
     for profile in [Profile::Combined, Profile::Damage, Profile::Twins, Profile::Byzantine] {
         check_seeds(
             12,
-            |seed| add_grants_and_seals(profile.generate_scenario(seed, [4, 7][seed as usize % 2])),
+            |seed| {
+                let mut scenario = profile.generate_scenario(seed, [4, 7][seed as usize % 2]);
+                scenario.workload.requests_per_second = 100;
+                add_grants_and_seals(scenario)
+            },
             |_, report| report.delegated_count > 0 && report.denial_count > 0,
         );
     }
@@ -65,7 +71,7 @@ fn request_with_only_a_grant_is_saved_on_an_idle_ledger_without_a_complaint() {
 /// The first leader never starts, so all that it sends is one batch and the block that orders it.
 #[test]
 fn batch_gets_votes_only_with_the_verdicts_of_the_rules() {
-    let count_votes = |forge: fn(&mut Vec<(u32, Verdict)>)| {
+    let count_votes = |forge: Forgery| {
         let mut scenario = Scenario::new(0, 7);
         let workload = &mut scenario.workload;
         (workload.idle_ms, workload.measure_from_ms, workload.end_ms) = (0..560, 450, 560);
@@ -131,7 +137,7 @@ fn batch_gets_votes_only_with_the_verdicts_of_the_rules() {
             .get("ordering_vote")
             .map_or(0, |&(count, _)| count)
     };
-    let forgeries: [fn(&mut Vec<(u32, Verdict)>); 6] = [
+    let forgeries: [Forgery; 6] = [
         |_| {},
         |verdicts| verdicts.truncate(1),
         |verdicts| verdicts.push((2, verdicts[1].1)),

@@ -2,6 +2,7 @@
 
 mod backfill;
 mod fuzz;
+mod grants;
 mod proofs;
 
 use std::cell::{Cell, RefCell};
@@ -51,6 +52,15 @@ struct MockPeers<'a> {
 impl Source {
     /// With `minting_height`, the quorum certifies a state there that has one credit too many.
     fn generate(snapshot_height: u64, minting_height: Option<u64>) -> Self {
+        Self::generate_with(snapshot_height, minting_height, |_, _, _| {})
+    }
+
+    /// `edit_batch` also gets the batch's height and timestamp.
+    fn generate_with(
+        snapshot_height: u64,
+        minting_height: Option<u64>,
+        edit_batch: fn(&mut Batch, Height, u64),
+    ) -> Self {
         let keys = ValidatorKeys::from_seed(&[1; 32]);
         let account = Account { owner: MemberIndex(0), balance: Amount(100) };
         let mut state = State::new(vec![account; ACCOUNT_COUNT as usize], vec![1000]).unwrap();
@@ -58,10 +68,13 @@ impl Source {
         let genesis_root = epochs.genesis_root();
         let (_directory, storage) = open_storage(&epochs);
         let mut header = epochs.get_genesis_certificate().statement;
-        let mut records = Vec::new();
+        let (mut records, mut grants) = (Vec::new(), GrantTable::default());
         for height in (1..=LAST_HEIGHT).map(Height) {
             let timestamp_ms = 1_000_000 + height.0 * 1000;
-            let batch = Arc::new(create_batch(height, timestamp_ms + limits::MAX_EXPIRY_MS));
+            let mut batch = create_batch(height, timestamp_ms + limits::MAX_EXPIRY_MS);
+            edit_batch(&mut batch, height, timestamp_ms);
+            grants = grants.apply_batch(timestamp_ms, &batch);
+            let batch = Arc::new(batch);
             let operations = batch.collect_operations();
             let (witness, _) =
                 execute_batch(&mut state, genesis_root, height, &operations).unwrap();
@@ -78,6 +91,7 @@ impl Source {
                 timestamp_ms,
                 state_root: state.root(),
                 receipt_root: ReceiptTree::new(genesis_root, &batch, &outcomes).unwrap().root(),
+                grant_root: grants.compute_root(),
                 ..header
             };
             let certificate = Certificate {
@@ -116,7 +130,7 @@ impl Source {
                         height,
                         state.quotas(),
                         state.accounts().iter().copied(),
-                        &Default::default(),
+                        &grants,
                     )
                     .unwrap();
             }

@@ -181,3 +181,16 @@ fn restart_keeps_a_lock_and_ends_the_mandate_of_a_key_that_a_discarded_seal_revo
     expect_lock(&workspace, 6, &lock);
     audit_ledger(&workspace, &devnet, 0);
 }
+
+#[test]
+fn bench_with_delegated_accounts_matches_a_replay_and_ends_their_locks() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let _devnet = workspace.start_devnet("--accounts 40");
+    let bench = format!("bench {CLUSTER} --rate 200 --duration 1 --rejection-share 0.2 --verify");
+    // The second run would be refused its grants, or its debits, if the first had left a lock.
+    for grants in ["--delegated-accounts 10", "--delegated-accounts 5 --idle-grants 251"] {
+        let result = workspace.expect_json(0, &format!("{bench} {grants}"));
+        assert_eq!(json!([result["saved"], result["verified"]]), json!([200, true]));
+    }
+    workspace.expect_error(1, &format!("{bench} --delegated-accounts 6"), "grant_limit_exceeded");
+}
