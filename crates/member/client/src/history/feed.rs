@@ -1,5 +1,6 @@
 //! A member's feed, verified against the lane table of a finality certificate.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use silverbrook_api::{
@@ -12,6 +13,7 @@ use silverbrook_types::{
     ValidatorIndex,
 };
 
+use super::feed_cache::ProvedFeed;
 use super::{HistoryReader, append_query, find_later_start};
 use crate::failover::{LastError, MIN_HEDGE_DELAY, Schedule};
 use crate::{CallError, Client, ClientError, ProofError};
@@ -80,26 +82,16 @@ impl HistoryReader {
             return self.read_unproved_feed(member, query, None).await;
         }
         let limit = query.limit.unwrap_or(DEFAULT_PAGE_ENTRIES).clamp(1, MAX_PAGE_ENTRIES);
-        let lane_query = LaneQuery {
-            after: cursor.height.previous(),
-            since_ms: 0,
-            min_height: self.client.get_verified_height(),
-            limit: Some(limit),
-            wait_ms: Some(0),
-        };
-        let proved = match self.read_transfer_page(member, lane_query).await? {
-            None => self.read_page_from_own_log(member, lane_query).await,
-            proved => proved,
-        };
-        let Some((page, header)) = proved else {
+        let Some(proved) = self.read_proved_feed(member, cursor, limit).await? else {
             return self.read_unproved_feed(member, query, None).await;
         };
+        let ProvedFeed { page, header, .. } = &*proved;
         let first_height = header.lanes.map_or(header.height.next(), |lanes| lanes.first_height);
         if cursor.height < first_height {
             return self.read_unproved_feed(member, query, Some(first_height.previous())).await;
         }
 
-        let is_current = page.is_caught_up && !self.client.find_newer_height(&header).await;
+        let is_current = page.is_caught_up && !self.client.find_newer_height(header).await;
         let height = query.to_height.or(is_current.then_some(header.height));
         let height = self.resolve_last_height(height).await?;
         let end = Cursor { height: header.height.min(height).next(), index: 0 }.max(cursor);
@@ -120,6 +112,37 @@ impl HistoryReader {
             is_caught_up: next_cursor.height > height,
             pruned_height: None,
         })
+    }
+
+    /// Returns `None` if the history that the proof needs is pruned.
+    async fn read_proved_feed(
+        &self,
+        member: MemberIndex,
+        cursor: Cursor,
+        limit: usize,
+    ) -> Result<Option<Arc<ProvedFeed>>, ClientError> {
+        let (timeline, after) = (self.client.epochs().get_timeline(), cursor.height.previous());
+        let is_usable = |proved: &ProvedFeed| {
+            (proved.member, proved.timeline) == (member, timeline)
+                && proved.exceeds_page(cursor, limit)
+        };
+        // Only a cursor within a batch continues an earlier page.
+        if let Some(proved) = self.feed_cache.find_proof(|it| cursor.index > 0 && is_usable(it)) {
+            return Ok(Some(proved));
+        }
+        let min_height = self.client.get_verified_height();
+        let query =
+            LaneQuery { after, since_ms: 0, min_height, limit: Some(limit), wait_ms: Some(0) };
+        let read = match self.read_transfer_page(member, query).await? {
+            None => self.read_page_from_own_log(member, query).await,
+            read => read,
+        };
+        let proved = read
+            .map(|(page, header)| Arc::new(ProvedFeed { member, timeline, after, page, header }));
+        if let Some(proved) = proved.as_ref().filter(|proved| is_usable(proved)) {
+            self.feed_cache.insert_proof(proved.clone());
+        }
+        Ok(proved)
     }
 
     /// For a search, and for heights that precede the chains or the first checkpoint that is kept.

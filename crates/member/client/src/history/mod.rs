@@ -5,6 +5,7 @@
 
 mod agreement;
 mod feed;
+mod feed_cache;
 mod filter;
 mod past;
 mod period;
@@ -19,6 +20,7 @@ use silverbrook_types::{AccountId, Height, ValidatorIndex};
 use tokio::sync::Mutex;
 use tokio::time::timeout;
 
+use self::feed_cache::FeedCache;
 pub use self::filter::{Direction, FeedFilter, FeedStart};
 pub use self::past::PeriodHeights;
 pub use self::period::{Day, LedgerPoint, Period, PeriodError, Rfc3339Time, Zone};
@@ -36,6 +38,7 @@ pub struct HistoryReader {
     timeout: Duration,
     /// Held by the one call that waits at a validator for the next height, on behalf of all.
     height_poll: Arc<Mutex<()>>,
+    feed_cache: Arc<FeedCache>,
 }
 
 impl HistoryReader {
@@ -53,6 +56,7 @@ impl HistoryReader {
             disproved_refusal: None,
             timeout,
             height_poll: Arc::default(),
+            feed_cache: Arc::default(),
         }
     }
 

@@ -138,3 +138,24 @@ fn load_through_the_gateway_matches_a_sequential_replay() {
     assert_eq!((&report["saved"], &report["verified"]), (&json!(800), &json!(true)));
     assert!(report["gateway"]["added_p99_ms"].is_f64(), "{report}");
 }
+
+#[test]
+fn feed_pages_within_one_batch_need_no_second_download() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let devnet = workspace.start_devnet("--accounts 8");
+    let (_gateway, caller) = start_gateway(&workspace, CREATE);
+    caller.wait_until_ready();
+    let transfers =
+        (1..=35).map(|amount| json!({ "from": 0, "to": 1, "amount": amount.to_string() }));
+    let body = json!({ "transfers": transfers.collect_vec() });
+    let height = caller.post_json("/v1/transfers", "batch", body)["height"].take();
+    let route = format!("/v1/feed?limit=10&to_height={height}");
+    let mut page = caller.get_json(&route);
+    devnet.kill_validators(&[0, 1, 2, 3]);
+    for first in [11, 21] {
+        let cursor = page["next_cursor"].as_str().unwrap();
+        page = caller.get_json(&format!("{route}&cursor={cursor}"));
+        let expected = (first..first + 10).map(|amount| amount.to_string()).collect_vec();
+        assert_eq!(get_fields(&page["entries"], "amount"), expected, "{page}");
+    }
+}
