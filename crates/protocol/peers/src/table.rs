@@ -66,6 +66,11 @@ impl PeerTable {
         self.is_usable(validator) && !record.is_trailing && record.probation_until_ms.is_none()
     }
 
+    /// What `validator` last said of itself. It may be false.
+    pub fn is_trailing(&self, validator: ValidatorIndex) -> bool {
+        self.get_record(validator).is_trailing
+    }
+
     /// The usable validators, for listing and sampling.
     pub fn usable(&self) -> &AvailablePeers {
         &self.usable

@@ -43,7 +43,7 @@ impl SharedState {
 
     /// Rules B1 and O6: the site of `index`, and whether it may relay.
     pub fn describe_receiver(&self, index: ValidatorIndex, spared: &SignerSet) -> Receiver {
-        let is_usable = self.peers.is_prompt(index) && !spared.contains(index);
+        let is_usable = self.peers.is_usable(index) && !spared.contains(index);
         Receiver { index, site: self.peers.get_site(index), is_usable }
     }
 

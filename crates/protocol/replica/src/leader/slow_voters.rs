@@ -14,6 +14,7 @@ use crate::PacingTuning;
 pub struct SlowVoters {
     max_count: usize,
     min_delay_ms: u64,
+    max_quorum_lag_ms: u64,
     round: Round,
     /// The arrival of each validator's first vote in `round`.
     arrivals_ms: BTreeMap<ValidatorIndex, u64>,
@@ -28,6 +29,7 @@ impl SlowVoters {
         Self {
             max_count: validator_count * tuning.slow_voter_percent / 100,
             min_delay_ms: tuning.slow_vote_ms,
+            max_quorum_lag_ms: tuning.trailing_delay_ms,
             round: Round(0),
             arrivals_ms: BTreeMap::new(),
             delays_ms: BTreeMap::new(),
@@ -40,8 +42,9 @@ impl SlowVoters {
         self.voters.contains(validator)
     }
 
-    pub fn voters(&self) -> &SignerSet {
-        &self.voters
+    /// Whether QCs wait for their last voter much longer than the distance between sites explains.
+    pub fn is_quorum_delayed(&self) -> bool {
+        self.quorum_lag_ms > self.max_quorum_lag_ms
     }
 
     /// The moving average of the time by which a QC's last vote followed its median one.
