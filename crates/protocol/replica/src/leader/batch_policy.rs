@@ -75,6 +75,11 @@ impl BatchPolicy {
         self.configured_latency_ms.max(min_latency_ms).min(settings.leader_timeout_ms)
     }
 
+    /// The usual time from a proof to its certificate, as a share of `B`.
+    pub fn get_certification_percent(&self, settings: Settings) -> u64 {
+        100 * self.certification_ms / self.get_latency_ms(settings).max(1)
+    }
+
     pub fn is_full(&self, waiting_count: usize) -> bool {
         waiting_count >= self.full_count
     }

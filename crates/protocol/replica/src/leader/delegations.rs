@@ -46,6 +46,10 @@ impl Delegations {
         Self { tuning, last_height: Height(0), pending, suspensions }
     }
 
+    pub fn max_delay_percent(&self) -> u64 {
+        self.tuning.delegation_delay_percent
+    }
+
     /// Returns whether `prover` is to broadcast its proof of `batch`. A retry ends the delegation.
     pub fn try_delegate(&mut self, now: Time, batch: BatchRef, prover: ValidatorIndex) -> bool {
         self.pending.remove(&batch.height);

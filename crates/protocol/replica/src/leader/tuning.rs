@@ -44,6 +44,8 @@ pub struct PacingTuning {
     /// and for the certificate of a delegated proof.
     pub delegation_grace_percent: u64,
     pub delegation_timeout_percent: u64,
+    /// B6: the leader delegates while certificates follow their proofs within this share of `B`.
+    pub delegation_delay_percent: u64,
     /// V3: the provers of one attempt get copies of this many operations in all, and at least one copy.
     pub max_copied_operations: usize,
 }
@@ -73,6 +75,7 @@ impl Default for PacingTuning {
             loss_memory_ms: 4000,
             delegation_grace_percent: 5,
             delegation_timeout_percent: 25,
+            delegation_delay_percent: 40,
             max_copied_operations: 8192,
         }
     }

@@ -41,7 +41,6 @@ fn third_that_crashes_or_sends_junk_proofs_has_no_honest_leader_replaced() {
 }
 
 #[test]
-#[ignore = "known failure: 1 of 6 seeds misses the limit; its p99 over the whole run is 3.4 s"]
 fn crashed_third_leaves_a_settled_p99_within_one_and_a_half_seconds() {
     check_case(Case::Crash, 1, 1500);
 }
