@@ -68,3 +68,10 @@ ledger's request rate within a third: the depth of the Merkle path, times the ba
 times that rate's share of 8,000 a second, and at least a quarter of it: 12 to 50 ms. Without that floor, a burst from idle would send one request per
 transfer until its first receipts. An integrating controller was rejected without a run, because members' lingers would drift apart.
 Up to 40 members the linger is 5 ms at any load, so a single machine's benchmarks do not measure this change.
+
+## A linger that also follows the latency
+
+At 400 members and 30,000/s the linger stayed near its maximum of 62 ms, however fast the validators were. Halving it outright doubles the requests.
+That collapsed a simulated ledger of small machines with `--weight 4 --steal 100`: p99 went from 0.8 and 2.6 s to 1.0 and 11.6 s.
+So the linger is now also at most the maximum times the latency of a receipt over 450 ms: 44 ms at a latency of 320 ms, and 28 ms at 200.
+If more requests slow the ledger, the linger grows again. A member's first transfer after a pause still leaves at once.

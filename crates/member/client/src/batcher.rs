@@ -15,7 +15,7 @@ use crate::{Client, ClientError, Completion, DEFAULT_EXPIRY, RequestSigner, get_
 
 #[derive(Clone, Copy, Debug)]
 pub struct BatcherConfig {
-    /// Least time between two requests that are not full. By default it follows the ledger's load:
+    /// Least time between two requests that are not full. By default it follows the ledger's load and latency:
     /// 5 ms up to 32 members, and 16 to 62 ms at 400.
     pub linger: Option<Duration>,
     /// Time from signing to the request's expiry. At most 120 s, less the clock error.

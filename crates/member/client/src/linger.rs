@@ -3,6 +3,7 @@
 //! A linger saves signature checks on every validator, which matters only while the whole ledger
 //! gets many requests. So it is proportional to that rate, which receipts show: the depth of a
 //! Merkle path gives the requests in a batch, and two headers give the batches per second.
+//! A short latency shows that validators have CPU time to spare, and also shortens the linger.
 
 use std::time::Duration;
 
@@ -15,6 +16,8 @@ const MAX_REQUESTS_PER_SECOND: f64 = 6_400.0;
 const MIN_LINGER: Duration = Duration::from_millis(5);
 /// Until receipts show a sudden load, the ledger gets at most 4 times the maximum rate.
 const MIN_LOAD: f64 = 0.25;
+/// The longest linger needs this latency. Below it, the linger is at most proportional to it.
+const SLOW_LATENCY: Duration = Duration::from_millis(450);
 /// Requests in flight that span more than this show a backlog.
 const BACKLOG_SPAN: Duration = Duration::from_millis(600);
 const MAX_BACKLOG_LINGER: Duration = Duration::from_millis(300);
@@ -40,7 +43,7 @@ impl LingerEstimator {
         linger.mul_f64(excess.powi(3)).min(MAX_BACKLOG_LINGER).max(linger)
     }
 
-    pub fn record_receipt(&mut self, height: Height, timestamp_ms: u64, path_length: usize) {
+    pub fn record_receipt(&mut self, height: Height, timestamp_ms: u64, path_length: usize, latency: Duration) {
         let (last_height, last_ms) = *self.last_sample.get_or_insert((height, timestamp_ms));
         if height <= last_height || timestamp_ms < last_ms + MIN_SAMPLE_INTERVAL_MS {
             return;
@@ -51,6 +54,7 @@ impl LingerEstimator {
         // The tree has more than half of the leaves that its depth allows.
         let requests_per_batch = 0.75 * (path_length as f64).exp2();
         let sample = batches_per_second * requests_per_batch / MAX_REQUESTS_PER_SECOND;
+        let sample = sample.min(latency.div_duration_f64(SLOW_LATENCY));
         self.load = sample.max(0.75 * self.load + 0.25 * sample).clamp(MIN_LOAD, 1.0);
     }
 }
@@ -68,11 +72,24 @@ mod tests {
         {
             for _ in 0..batch_count {
                 height += 1;
-                estimator.record_receipt(Height(height), height * 100, path_length);
+                estimator.record_receipt(Height(height), height * 100, path_length, SLOW_LATENCY);
             }
             assert_eq!(estimator.get_linger(0).as_millis(), expected_ms);
         }
         assert_eq!(LingerEstimator::new(4).get_linger(0), MIN_LINGER);
+    }
+
+    #[test]
+    fn linger_of_a_busy_ledger_follows_its_latency() {
+        let (mut estimator, mut height) = (LingerEstimator::new(400), 0);
+        for (latency_ms, batch_count, expected_ms) in [(230, 100, 31), (50, 100, 15), (900, 2, 62)] {
+            for _ in 0..batch_count {
+                height += 1;
+                let latency = Duration::from_millis(latency_ms);
+                estimator.record_receipt(Height(height), height * 100, 11, latency);
+            }
+            assert_eq!(estimator.get_linger(0).as_millis(), expected_ms);
+        }
     }
 
     #[test]
