@@ -16,7 +16,7 @@ use silverbrook_replica::{
     Context, Evidence, HistoryResponse, Message, Output, Replica, SubmitError, Time,
 };
 use silverbrook_storage::{Storage, StorageError};
-use silverbrook_types::{Epoch, FinalizedBatch, Height, Record, ValidatorIndex, encode};
+use silverbrook_types::{Epoch, FinalizedBatch, Height, ValidatorIndex, encode};
 use tokio::sync::{broadcast, watch};
 
 use self::epochs::{ChainView, rebuild_replica};
@@ -309,13 +309,17 @@ impl<'a> Driver<'a> {
     }
 
     fn route_outputs(&mut self) -> Result<(), NodeError> {
+        let mut records = self.workers.writer.start_group(self.generation);
         while let Some(output) = self.replica.poll_output() {
             self.publish_ordered_height();
             let (handles, generation, epoch) =
                 (self.handles, self.generation, self.replica.epoch());
             match output {
                 Output::Send { to, message } => send_message(handles, epoch, &to, &message),
-                Output::Store { sequence, record } => self.store_record(sequence, record),
+                Output::Store { sequence, record } => {
+                    self.stage_timer.handle_record(&record);
+                    records.push(sequence, record);
+                }
                 Output::Job(job) => {
                     let (handles, context) = (handles.clone(), self.context.clone());
                     let is_long = job.is_long();
@@ -364,11 +368,6 @@ impl<'a> Driver<'a> {
             }
         }
         Ok(())
-    }
-
-    fn store_record(&mut self, sequence: u64, record: Record) {
-        self.stage_timer.handle_record(&record);
-        self.workers.writer.write(self.generation, sequence, record);
     }
 
     fn publish_finalized(&mut self, batch: Arc<FinalizedBatch>) -> Result<(), NodeError> {

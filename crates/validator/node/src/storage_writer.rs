@@ -29,11 +29,20 @@ pub(crate) struct StorageWriter {
     history: Sender<Write>,
 }
 
+/// Records that the replica outputs together. Its drop hands those of the voting log to their lane at
+/// once: the first alone would start an fsync, and the vote that needs all would wait for two.
+pub(crate) struct RecordGroup<'a> {
+    writer: &'a StorageWriter,
+    generation: u64,
+    voting_records: Vec<Record>,
+    last_sequence: u64,
+}
+
 enum Write {
-    Record {
+    Records {
         generation: u64,
         watermark: Watermark,
-        record: Box<Record>,
+        records: Vec<Record>,
     },
     /// Dropped once all earlier records are durable.
     Barrier {
@@ -77,16 +86,9 @@ impl StorageWriter {
         Ok(Self { voting: start_lane("fsync")?, history: start_lane("fsync_history")? })
     }
 
-    /// Once `record` is durable, the replica thread gets an [`Input::Synced`] with `generation`.
-    pub fn write(&self, generation: u64, sequence: u64, record: Record) {
-        let (lane, watermark) = match &record {
-            Record::Finalized { batch, .. } => {
-                (&self.history, Watermark::History(batch.header().height))
-            }
-            _ => (&self.voting, Watermark::Voting { sequence }),
-        };
-        // A lane ends only when the node stops.
-        lane.send(Write::Record { generation, watermark, record: Box::new(record) }).ok();
+    /// Once its records are durable, the replica thread gets an [`Input::Synced`] with `generation`.
+    pub fn start_group(&self, generation: u64) -> RecordGroup<'_> {
+        RecordGroup { writer: self, generation, voting_records: Vec::new(), last_sequence: 0 }
     }
 
     /// Whether a whole window of finalized heights waits for the write in progress.
@@ -103,6 +105,35 @@ impl StorageWriter {
     }
 }
 
+impl RecordGroup<'_> {
+    pub fn push(&mut self, sequence: u64, record: Record) {
+        if let Record::Finalized { batch, .. } = &record {
+            self.send_records(Watermark::History(batch.header().height), vec![record]);
+        } else {
+            self.voting_records.push(record);
+            self.last_sequence = sequence;
+        }
+    }
+
+    fn send_records(&self, watermark: Watermark, records: Vec<Record>) {
+        let lane = match watermark {
+            Watermark::Voting { .. } => &self.writer.voting,
+            Watermark::History(_) => &self.writer.history,
+        };
+        // A lane ends only when the node stops.
+        lane.send(Write::Records { generation: self.generation, watermark, records }).ok();
+    }
+}
+
+impl Drop for RecordGroup<'_> {
+    fn drop(&mut self) {
+        let records = std::mem::take(&mut self.voting_records);
+        if !records.is_empty() {
+            self.send_records(Watermark::Voting { sequence: self.last_sequence }, records);
+        }
+    }
+}
+
 /// Writes all that queued up during the previous fsync with the next one.
 fn run_lane(
     handles: &Handles,
@@ -113,8 +144,8 @@ fn run_lane(
         let (mut records, mut barriers, mut synced) = (Vec::new(), Vec::new(), None);
         for write in std::iter::once(first).chain(writes.try_iter().take(writes.len())) {
             match write {
-                Write::Record { generation, watermark, record } => {
-                    records.push(*record);
+                Write::Records { generation, watermark, records: group } => {
+                    records.extend(group);
                     synced = Some(Input::Synced { generation, watermark });
                 }
                 barrier => barriers.push(barrier),
@@ -149,6 +180,21 @@ mod tests {
             let now = start + Duration::from_secs(seconds);
             assert_eq!(timer.select_policy(now, is_backlogged), expected, "after {seconds} s");
         }
+    }
+
+    #[test]
+    fn voting_records_of_a_group_reach_their_lane_in_one_write() {
+        let [(voting, writes), (history, _)] = [(); 2].map(|()| crossbeam_channel::unbounded());
+        let writer = StorageWriter { voting, history };
+        drop(writer.start_group(0));
+        let mut group = writer.start_group(0);
+        (1..=2).for_each(|sequence| group.push(sequence, Record::Safety(Box::default())));
+        assert!(writes.is_empty());
+        drop(group);
+        assert!(matches!(
+            writes.try_iter().collect::<Vec<_>>().as_slice(),
+            [Write::Records { watermark: Watermark::Voting { sequence: 2 }, records, .. }] if records.len() == 2
+        ));
     }
 
     #[test]
