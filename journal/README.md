@@ -23,6 +23,7 @@ time. The current rules and figures are in [docs/](../docs), and [bugs/](bugs/RE
 - [Ranking provers and sizing batches](prover-scheduling.md)
 - [Recovery from a stall, packet loss and a retry storm](backlog-recovery.md)
 - [Pacing by the quorum, and less work for slow validators](pacing.md)
+- [Small batches while the quorum and aggregation keep up](batch-size.md)
 - [Broadcast of batches and proofs](broadcast.md)
 - [Staying fast with a third of the validators cheating](adversary-defences.md), replaced by [replica-redesign.md](replica-redesign.md)
 - [Epochs](epochs.md)

@@ -4,7 +4,6 @@ use silverbrook_node::NodeConfig;
 use silverbrook_types::limits::MAX_BATCH_OPERATIONS;
 
 /// CPU time of one batch that a longer interval saves: its aggregation, and its proof's padding.
-/// On 32 cores this fills size class 4 at 30,000 transfers/s (journal/circuit-2-tuning.md).
 const BATCH_FIXED_CORE_MS: usize = 1_000;
 /// CPU time of one batch on each validator: shards, votes, certificates and proof verification.
 const BATCH_VALIDATOR_CORE_MS: usize = 15;
@@ -66,7 +65,10 @@ impl Hardware {
         let interval_ms = (FIXED_COST_DIVISOR * batch_core_ms / total_cores).min(1_500);
         let replica = &mut config.replica;
         replica.prover_pool_size = pool_size.max(MIN_POOL_SIZE);
-        replica.batch_interval_ms = replica.batch_interval_ms.max(interval_ms as u64);
+        // The replica paces batches by the threads that validators claim, which holds only with a core for each.
+        if validators_per_host * prover_threads > cores_per_host {
+            replica.batch_interval_ms = replica.batch_interval_ms.max(interval_ms as u64);
+        }
         replica.max_batch_operations =
             (BATCH_OPERATIONS_PER_CORE * cores_per_host).min(MAX_BATCH_OPERATIONS);
         replica.max_unproved_batches = (2 * pool_size).clamp(4, 32) as u64;

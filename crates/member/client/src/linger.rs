@@ -43,7 +43,13 @@ impl LingerEstimator {
         linger.mul_f64(excess.powi(3)).min(MAX_BACKLOG_LINGER).max(linger)
     }
 
-    pub fn record_receipt(&mut self, height: Height, timestamp_ms: u64, path_length: usize, latency: Duration) {
+    pub fn record_receipt(
+        &mut self,
+        height: Height,
+        timestamp_ms: u64,
+        path_length: usize,
+        latency: Duration,
+    ) {
         let (last_height, last_ms) = *self.last_sample.get_or_insert((height, timestamp_ms));
         if height <= last_height || timestamp_ms < last_ms + MIN_SAMPLE_INTERVAL_MS {
             return;
@@ -82,7 +88,8 @@ mod tests {
     #[test]
     fn linger_of_a_busy_ledger_follows_its_latency() {
         let (mut estimator, mut height) = (LingerEstimator::new(400), 0);
-        for (latency_ms, batch_count, expected_ms) in [(230, 100, 31), (50, 100, 15), (900, 2, 62)] {
+        for (latency_ms, batch_count, expected_ms) in [(230, 100, 31), (50, 100, 15), (900, 2, 62)]
+        {
             for _ in 0..batch_count {
                 height += 1;
                 let latency = Duration::from_millis(latency_ms);

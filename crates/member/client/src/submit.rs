@@ -151,7 +151,12 @@ impl Client {
                 // A request with calls has one more level of its own.
                 let path_length = (receipt.receipt().path.siblings.len())
                     .saturating_sub(receipt.request().extension.is_some().into());
-                self.shared.linger.lock().record_receipt(height, timestamp_ms, path_length, latency);
+                self.shared.linger.lock().record_receipt(
+                    height,
+                    timestamp_ms,
+                    path_length,
+                    latency,
+                );
                 Some(*receipt)
             }
             Ok(Response::Absent(_)) | Err(_) => None,

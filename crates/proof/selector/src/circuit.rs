@@ -1,7 +1,10 @@
 //! The batch proof of each circuit, and its cost.
 
+use std::sync::LazyLock;
+
 use silverbrook_executor::Witness;
 use silverbrook_stark::preemption::UrgentProof;
+use silverbrook_stark::speed::measure_permutation_ns;
 use silverbrook_types::limits::CIRCUIT_1_PARAMETERS;
 use silverbrook_types::{BatchStatement, Digest, HistoryLeaf};
 
@@ -75,12 +78,32 @@ impl Circuit {
         (class.tree_height() / tree_rows_per_ms) as u64
     }
 
+    /// The class that a leader fills while the quorum keeps up. A smaller one saves little proving time, and
+    /// doubles the proofs to broadcast, verify and aggregate (journal/batch-size.md).
+    pub fn get_preferred_class(self) -> SizeClass {
+        match self {
+            Self::V1 => SizeClass::ALL[4],
+            Self::V2 => SizeClass::ALL[3],
+        }
+    }
+
     /// The working memory of a batch of [`SizeClass::LARGEST_CHOSEN`], or of two of half that size.
     pub fn estimate_proving_bytes(self) -> usize {
         match self {
             Self::V1 => 1_750 << 20,
             Self::V2 => 900 << 20,
         }
+    }
+
+    /// The CPU time that aggregating one batch takes on this processor. The first call measures it for about 10 ms.
+    pub fn estimate_aggregation_core_ms(self) -> u64 {
+        static PERMUTATION_NS: LazyLock<f64> = LazyLock::new(measure_permutation_ns);
+        // The whole cost, in multiples of the hashing that dominates it (journal/batch-size.md).
+        let million_permutations = match self {
+            Self::V1 => 9.0,
+            Self::V2 => 6.0,
+        };
+        (million_permutations * *PERMUTATION_NS) as u64
     }
 
     /// The working memory of one step, with its key.

@@ -21,6 +21,7 @@ pub mod program;
 mod prover;
 mod security;
 mod shape;
+pub mod speed;
 pub mod spinning_pool;
 mod table;
 #[cfg(feature = "testing")]

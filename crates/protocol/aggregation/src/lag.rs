@@ -43,6 +43,8 @@ pub(crate) struct BatchThrottle {
     update_time_ms: u64,
     /// Capacity is short from an excessive lag, until the lag has been under half of that for as long.
     shortage_end_ms: u64,
+    /// The aggregate is behind from half of that lag, for as long.
+    behind_until_ms: u64,
 }
 
 impl LagTracker {
@@ -93,6 +95,9 @@ impl BatchThrottle {
         if lag_ms > if is_short { THROTTLE_LAG_MS / 2 } else { THROTTLE_LAG_MS } {
             self.shortage_end_ms = now_ms + THROTTLE_LAG_MS;
         }
+        if lag_ms > THROTTLE_LAG_MS / 2 {
+            self.behind_until_ms = now_ms + THROTTLE_LAG_MS;
+        }
         let max_floor_ms = lag_ms * MAX_FLOOR_PERCENT / 100 / batch_count.max(1);
         let floor_ms =
             if is_short { (batch_count * INTERVAL_MS_PER_BATCH).min(max_floor_ms) } else { 0 };
@@ -103,6 +108,10 @@ impl BatchThrottle {
             .max(self.excess_lag_ms.saturating_sub(max_change_ms))
             .min(MAX_BATCH_INTERVAL_MS * LAG_MS_PER_INTERVAL_MS);
         self.update_time_ms = now_ms;
+    }
+
+    pub fn is_behind(&self) -> bool {
+        self.update_time_ms < self.behind_until_ms
     }
 
     pub fn get_interval_ms(&self) -> u64 {
@@ -126,6 +135,17 @@ mod tests {
         ] {
             throttle.record_backlog(now_ms, lag_ms, 25);
             assert_eq!(throttle.get_interval_ms(), expected_ms);
+        }
+    }
+
+    #[test]
+    fn aggregate_is_behind_until_the_lag_has_stayed_under_half_of_the_bound() {
+        let mut throttle = BatchThrottle::default();
+        for (now_ms, lag_ms, expected) in
+            [(1_000, 15_000, false), (2_000, 15_001, true), (31_999, 0, true), (32_000, 0, false)]
+        {
+            throttle.record_backlog(now_ms, lag_ms, 25);
+            assert_eq!((throttle.is_behind(), throttle.get_interval_ms()), (expected, 0));
         }
     }
 

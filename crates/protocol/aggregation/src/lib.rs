@@ -7,7 +7,8 @@
 //!
 //! Invariants: only a proof that the [`Verifier`] accepted here is stored, served or used as an
 //! input. A validator verifies at most one proof per request of its own, and runs at most one job at
-//! a time. Its only effect on ordering is [`Scheduler::get_min_batch_interval_ms`].
+//! a time. It affects ordering only through [`Scheduler::is_behind`] and
+//! [`Scheduler::get_min_batch_interval_ms`].
 
 #![deny(clippy::unwrap_used, clippy::expect_used, clippy::panic)]
 

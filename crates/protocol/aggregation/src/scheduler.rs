@@ -301,6 +301,11 @@ impl Scheduler {
         self.throttle.get_interval_ms()
     }
 
+    /// Whether the lag has recently exceeded half of the throttle's. Rule O5 then slows a small ledger.
+    pub fn is_behind(&self) -> bool {
+        self.throttle.is_behind()
+    }
+
     pub fn peers(&self) -> &PeerTable {
         &self.peers
     }

@@ -25,6 +25,11 @@ pub trait ProofSystem: Send + Sync {
     /// The cost of the largest class that [`Self::choose_batch_length`] fills.
     fn get_max_cost(&self) -> BatchCost;
 
+    /// The cost of the class that a leader fills while the quorum keeps up (rule O5).
+    fn get_preferred_cost(&self) -> BatchCost {
+        self.get_max_cost()
+    }
+
     /// How many of a backlog's `operations` the leader should put in one batch, so that it fills a
     /// size class whose work is at most `max_work_ms`, and leaves room for the salt.
     fn choose_batch_length(&self, operations: &[MemberOperation], max_work_ms: u64) -> usize;

@@ -48,8 +48,12 @@ impl Aggregator {
         Self { scheduler, colluder: None, preemptible_until_ms: 0 }
     }
 
-    pub fn get_min_batch_interval_ms(&self) -> u64 {
-        self.scheduler.get_min_batch_interval_ms()
+    pub fn get_load(&self, step_ms: u64) -> silverbrook_replica::AggregationLoad {
+        silverbrook_replica::AggregationLoad {
+            batch_core_ms: REFERENCE_CORE_COUNT * step_ms / silverbrook_aggregation::LEAF_LENGTH,
+            is_behind: self.scheduler.is_behind(),
+            min_batch_interval_ms: self.scheduler.get_min_batch_interval_ms(),
+        }
     }
 }
 

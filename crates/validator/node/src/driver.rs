@@ -183,7 +183,7 @@ impl<'a> Driver<'a> {
                 let now = self.get_time();
                 self.replica.handle_heartbeat_request(now);
             }
-            self.replica.set_min_batch_interval_ms(handles.aggregation.get_min_batch_interval_ms());
+            self.replica.set_aggregation_load(handles.aggregation.get_load());
             self.replica.set_prover_warm(self.workers.prover.is_warm());
             self.check_pending_ids();
             self.replica.handle_tick(self.get_time());

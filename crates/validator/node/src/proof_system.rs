@@ -56,6 +56,10 @@ impl ProofSystem for StarkProofSystem {
         self.get_cost(SizeClass::LARGEST_CHOSEN)
     }
 
+    fn get_preferred_cost(&self) -> BatchCost {
+        self.get_cost(self.circuits.get_latest_circuit().get_preferred_class())
+    }
+
     fn choose_batch_length(&self, operations: &[MemberOperation], max_work_ms: u64) -> usize {
         // The smallest class holds too little to be worth its proof's bytes.
         let fitting =

@@ -24,6 +24,10 @@ pub struct BatchPolicy {
     pending: VecDeque<PendingBatch>,
     /// The moving average of the time from a proof's broadcast to its certificate.
     certification_ms: u64,
+    /// The moving average of the time from a cut to its certificate.
+    batch_time_ms: u64,
+    /// The certificates since the last late one, or the last backlog.
+    timely_count: usize,
     finalized_times_ms: VecDeque<u64>,
 }
 
@@ -32,6 +36,7 @@ struct PendingBatch {
     operation_count: usize,
     /// Whether it exceeds the preferred work.
     is_large: bool,
+    cut_ms: u64,
     proof_ms: Option<u64>,
 }
 
@@ -100,8 +105,11 @@ impl BatchPolicy {
         // A larger proof would take longer than the other half waits for its batches, unless those are delayed.
         let is_delayed = self.get_full_interval_ms(input) > self.get_usual_limit_ms(input.settings);
         let part_count = if is_delayed { 1 } else { 2 * batch_count.min(capacity.idle_count) };
+        // The next class above a small batch adds no more time than one interval.
+        let part_count = (part_count - usize::from(self.is_keeping_up())).max(1);
+        let work_ms = latency_ms * self.tuning.preferred_work_permille / 1000;
         CutSize {
-            preferred_work_ms: latency_ms * self.tuning.preferred_work_permille / 1000,
+            preferred_work_ms: (!self.is_keeping_up()).then_some(work_ms),
             max_work_ms: capacity.max_work_ms,
             min_operation_count: input.waiting_count / part_count,
         }
@@ -124,7 +132,14 @@ impl BatchPolicy {
         self.full_count =
             preferred_count.unwrap_or(raised_count).clamp(1, self.max_operation_count);
         let is_large = preferred_count.is_some_and(|count| operation_count > count);
-        self.pending.push_back(PendingBatch { height, operation_count, is_large, proof_ms: None });
+        let cut_ms = self.last_cut_ms.unwrap_or(0);
+        self.pending.push_back(PendingBatch {
+            height,
+            operation_count,
+            is_large,
+            cut_ms,
+            proof_ms: None,
+        });
     }
 
     pub fn record_proof(&mut self, now: Time, height: Height) {
@@ -134,18 +149,27 @@ impl BatchPolicy {
     }
 
     /// The heights up to `height` have certificates.
-    pub fn record_finality(&mut self, now: Time, height: Height) {
+    pub fn record_finality(&mut self, now: Time, height: Height, settings: Settings) {
         while let Some(batch) = self.pending.pop_front_if(|batch| batch.height <= height) {
             self.finalized_times_ms.push_back(now.monotonic_ms);
             if let Some(sample_ms) = batch.proof_ms.map(|proof_ms| now.since(proof_ms)) {
                 let average_ms = update_delay_average(self.certification_ms, sample_ms);
                 self.certification_ms = average_ms.min(2 * sample_ms);
+                self.batch_time_ms =
+                    update_delay_average(self.batch_time_ms, now.since(batch.cut_ms));
+                let max_ms =
+                    self.get_latency_ms(settings) * self.tuning.timely_batch_permille / 1000;
+                let is_timely = self.batch_time_ms <= max_ms && !self.is_congested(settings);
+                self.set_timely_count(if is_timely { self.timely_count + 1 } else { 0 });
             }
         }
     }
 
     pub fn get_permit(&mut self, now: Time, input: PolicyInput) -> Permit {
-        self.record_finality(now, input.finalized_height);
+        self.record_finality(now, input.finalized_height, input.settings);
+        if input.waiting_count > MAX_BATCH_OPERATIONS / 2 || !input.settings.allows_small_batches {
+            self.set_timely_count(0);
+        }
         self.pending.retain(|batch| batch.height <= input.tip_height);
         let room_count = self.count_room(now, input.settings);
         if room_count == 0 {
@@ -164,6 +188,19 @@ impl BatchPolicy {
         match delay_ms {
             0 => Permit::Now { batch_count: (burst_count as usize).clamp(1, room_count) },
             _ => Permit::After { delay_ms },
+        }
+    }
+
+    /// Whether batches are small and frequent, which shortens a request's wait and costs every validator more.
+    fn is_keeping_up(&self) -> bool {
+        self.timely_count >= self.tuning.min_timely_count
+    }
+
+    fn set_timely_count(&mut self, timely_count: usize) {
+        let was_keeping_up = self.is_keeping_up();
+        self.timely_count = timely_count;
+        if was_keeping_up && !self.is_keeping_up() {
+            self.full_count = self.max_operation_count;
         }
     }
 
@@ -195,10 +232,11 @@ impl BatchPolicy {
         settings.batch_interval_ms * self.tuning.delayed_interval_percent / 100
     }
 
-    /// Every batch costs the leader and the voters a fixed amount, so only the largest get the highest rate.
+    /// Every batch costs the leader and the voters a fixed amount, so only the largest get the highest
+    /// rate, unless the quorum keeps up.
     fn get_full_interval_ms(&self, input: PolicyInput) -> u64 {
         let Settings { batch_interval_ms, full_batch_interval_ms, .. } = input.settings;
-        if input.waiting_count >= self.max_operation_count {
+        if input.waiting_count >= self.max_operation_count || self.is_keeping_up() {
             return full_batch_interval_ms;
         }
         // Rarer batches help a slow voter. If all votes are late, bytes are the limit, and they do not.

@@ -6,9 +6,13 @@ use serde::Deserialize;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct PacingTuning {
-    /// O5: the preferred work of a batch, as a share of `B`.
+    /// O5: the quorum keeps up after this many timely certificates in a row.
+    pub min_timely_count: usize,
+    /// O5: a certificate is timely if no votes are delayed, and the mean time from a cut is within this share of `B`.
+    pub timely_batch_permille: u64,
+    /// O5: until then, this share of `B` is the preferred work of a batch.
     pub preferred_work_permille: u64,
-    /// O5: batches of the preferred work follow each other at this share of `I`.
+    /// O5: batches of that work follow each other at this share of `I`.
     pub preferred_interval_percent: u64,
     /// O5: after a pause, this many full batches may be cut at once.
     pub burst_count: u64,
@@ -53,6 +57,8 @@ pub struct PacingTuning {
 impl Default for PacingTuning {
     fn default() -> Self {
         Self {
+            min_timely_count: 16,
+            timely_batch_permille: 300,
             preferred_work_permille: 125,
             preferred_interval_percent: 75,
             burst_count: 4,

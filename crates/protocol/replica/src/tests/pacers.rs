@@ -39,7 +39,7 @@ fn finalize_batches(
     for height in heights.map(Height) {
         policy.record_batch(height, 5000, Some(5000));
         policy.record_proof(create_time(time_ms - certification_ms), height);
-        policy.record_finality(create_time(time_ms), height);
+        policy.record_finality(create_time(time_ms), height, SETTINGS);
     }
 }
 
@@ -68,6 +68,32 @@ fn o5_slow_voter_makes_batches_rarer_and_larger_up_to_a_limit() {
         assert_eq!(policy.get_permit(now, input), Permit::After { delay_ms: expected.0 });
         let size = policy.choose_size(PolicyInput { waiting_count: 6000, ..input }, 1, capacity);
         assert_eq!(size.min_operation_count, expected.1);
+    }
+}
+
+#[test]
+fn o5_batches_are_small_and_frequent_only_while_the_quorum_keeps_up() {
+    let capacity = ProverCapacity { max_work_ms: 500, idle_count: 8 };
+    let get_size = |policy: &BatchPolicy| {
+        let size = policy.choose_size(create_input(6000), 1, capacity);
+        (size.preferred_work_ms, size.min_operation_count)
+    };
+    for cause in ["backlog", "aggregation", "votes", "proofs"] {
+        let mut policy = BatchPolicy::new(&Config::default());
+        policy.record_cut(create_time(800), create_input(10));
+        finalize_batches(&mut policy, 1000, 1..16, 100);
+        assert_eq!(get_size(&policy), (Some(125), 3000));
+        finalize_batches(&mut policy, 1000, 16..17, 100);
+        assert_eq!((get_size(&policy), count_cuts(&mut policy, 1000, 5000)), ((None, 6000), 37));
+        let (now, mut input) = (create_time(2200), create_input(10));
+        match cause {
+            "backlog" => input.waiting_count = MAX_COUNT,
+            "aggregation" => input.settings.allows_small_batches = false,
+            "votes" => finalize_batches(&mut policy, 2200, 17..27, 200),
+            _ => finalize_batches(&mut policy, 2500, 17..20, 100),
+        }
+        policy.get_permit(now, input);
+        assert_eq!(get_size(&policy), (Some(125), 3000), "{cause}");
     }
 }
 

@@ -52,6 +52,10 @@ impl ProofSystem for MockProofSystem {
         self.model.compute_cost(self.model.choose_batch_length(usize::MAX, u64::MAX))
     }
 
+    fn get_preferred_cost(&self) -> BatchCost {
+        self.model.compute_preferred_cost()
+    }
+
     fn choose_batch_length(&self, operations: &[MemberOperation], max_work_ms: u64) -> usize {
         let length = self.model.choose_batch_length(operations.len(), max_work_ms);
         length.min(MAX_BATCH_OPERATIONS - BatchSalt::ROW_COUNT)

@@ -16,7 +16,7 @@ use silverbrook_aggregation::{
 };
 use silverbrook_network::{Event, Inbox, Lane, Network};
 use silverbrook_peers::PeerTable;
-use silverbrook_replica::Status;
+use silverbrook_replica::{AggregationLoad, Status};
 use silverbrook_selector::{MAX_RANGE_PROOF_BYTES, MAX_STEP_RANGES};
 use silverbrook_stark::preemption::{UrgentProof, set_preemptible_until};
 use silverbrook_storage::Storage;
@@ -69,7 +69,7 @@ pub(crate) struct Handles {
 #[derive(Default)]
 pub(crate) struct AggregationHandle {
     requested_height: AtomicU64,
-    min_batch_interval_ms: AtomicU64,
+    load: Mutex<AggregationLoad>,
     /// Whether an aggregate is stored, which `aggregated_height` does not tell at height 0.
     pub has_aggregate: watch::Sender<bool>,
 }
@@ -109,8 +109,8 @@ impl AggregationHandle {
         self.requested_height.fetch_max(height.0, Ordering::Relaxed);
     }
 
-    pub fn get_min_batch_interval_ms(&self) -> u64 {
-        self.min_batch_interval_ms.load(Ordering::Relaxed)
+    pub fn get_load(&self) -> AggregationLoad {
+        *self.load.lock()
     }
 }
 
@@ -126,6 +126,8 @@ fn run_scheduler(handles: Arc<Handles>, inbox: &mut Inbox) -> Result<(), NodeErr
     let Handles { identity, config, metrics, .. } = &*handles;
     let storage = Arc::new(handles.storage.clone());
     let history = History::new(&storage, identity, config.accounts_file.clone(), metrics.clone());
+    let batch_core_ms = identity.circuits.get_latest_circuit().estimate_aggregation_core_ms();
+    tracing::info!(batch_core_ms, "estimated the CPU time of aggregating a batch");
     let mut peers = handles.driver.subscribe_peers();
     let table = peers.borrow_and_update().clone();
     let validator_count = table.validator_count();
@@ -230,12 +232,16 @@ impl Service {
     }
 
     fn publish_state(&self) {
-        let Handles { aggregation, metrics, .. } = &*self.handles;
+        let Handles { aggregation, identity, metrics, .. } = &*self.handles;
         if self.history.get_height(self.scheduler.get_aggregate_end()).is_some() {
             aggregation.has_aggregate.send_if_modified(|value| !std::mem::replace(value, true));
         }
-        let interval_ms = self.scheduler.get_min_batch_interval_ms();
-        aggregation.min_batch_interval_ms.store(interval_ms, Ordering::Relaxed);
+        let load = AggregationLoad {
+            batch_core_ms: identity.circuits.get_latest_circuit().estimate_aggregation_core_ms(),
+            is_behind: self.scheduler.is_behind(),
+            min_batch_interval_ms: self.scheduler.get_min_batch_interval_ms(),
+        };
+        *aggregation.load.lock() = load;
         metrics.aggregation_lag_seconds.set((self.get_lag_ms() / 1000) as i64);
     }
 

@@ -1,0 +1,55 @@
+# Small batches while the quorum and aggregation keep up
+
+## Problem
+
+At 30,000 transfers a second, an interval of 60 ms yields 1,800 transfers. They fill two thirds of class 4, which proves in 80 ms where a full
+class 3 takes 49. Cutting at a full class 3 gives 24 batches a second, and also shortens the wait for the cut.
+But each batch costs every validator a proof check and two votes, and the ledger 0.3 to 0.55 core-seconds of aggregation.
+
+## Always class 3: rejected
+
+The first version preferred class 3 at any load, at half an interval, and relied on the existing stretch under delayed votes.
+Simulated, 400 validators, `--steal 100 --duration 20 --library-clients`, settled p99 in seconds on three seeds:
+
+| Case | Before | Always class 3 |
+| --- | --- | --- |
+| `crash` | 1.9, 1.7, 2.0 | 1.5, 1.5, 4.5 |
+| `junk-proofs` | 1.6 to 4.0 | 15.7, 3.6, 10.7 |
+| `colluding` | 1.8 to 2.4 | 6.1, 5.7, 2.9 |
+
+A new leader has measured no delay yet, so it probably met its backlog with the most expensive batches.
+
+## Chosen: small batches are earned
+
+A leader starts with the earlier rule, and changes to class 3 after 16 timely certificates in a row. One late certificate or a backlog ends that.
+Simulated, 100 validators with 12 large machines, 2,000 requests a second, p50 / p99 in ms on four seeds. These runs needed 8 certificates, and timed them only from the proof.
+
+| Steal | Before | After |
+| --- | --- | --- |
+| None | 325 / 422, 329 / 644, 343 / 442, 342 / 447 | 279 / 366, 277 / 462, 307 / 411, 290 / 388 |
+| 100% | 440 / 605, 335 / 507, 357 / 564, 336 / 607 | 470 / 810, 293 / 481, 319 / 474, 292 / 595 |
+
+In the one seed that lost, the leader alternated between the two rules. With 16 certificates and a longer run, it had 428 / 643 against 444 / 595.
+Timing a certificate from its proof also misses a leader that is short of CPU time: in the test of stability with small requests, its steady p99 was 1.8 s.
+So the mean time from the cut counts too, up to 300 ms. The real test bed's is 235 ms with class 4.
+
+`batch_interval_ms` stays at 60, so a ledger that upgrades needs no new setting, and a light load makes no more batches than before.
+
+## A small ledger must afford the aggregation
+
+Four validators on a 32-vCPU AMD EPYC with AVX2 only, cold, 25 s at 30,000/s. Its host withheld 1 to 5 cores.
+
+| Batches | p50 / p99, ms | Median proof, ms | Cores | Highest lag, s |
+| --- | --- | --- | --- | --- |
+| Class 4, every 100 ms | 194 / 276 | 96 | 16.2 | 10 |
+| Class 3, every 42 ms until the lag passed 15 s; two runs | 250 / 588, 442 / 1,093 | 123, 165 | 21 to 22 | 19, 22 |
+
+That rate needs 3 steps a second, and the four validators managed under 2. Their threads then outnumbered the cores, and a class 3 proof took longer than
+one of class 4 had. So a ledger with under 128 threads shortens the interval only if that takes at most half of them.
+Otherwise it keeps the earlier rule exactly. Slowing its full batches further starved a simulated ledger of 7 under overload.
+
+| How a validator could know its cost | Verdict |
+| --- | --- |
+| The lag alone | It shows a shortage 15 s late, as above. Kept only as a backstop |
+| The time of its steps | Unknown at the start, inflated by the first step's page faults, and by the pauses that frequent batches cause |
+| Its hashing speed, as the fastest of 200 samples of 20 to 30 µs | **Chosen.** Poseidon2 is 60% of a step, and a busy machine barely changes the result |
