@@ -77,7 +77,7 @@ pub fn submit_transfer(workspace: &Workspace, from: u32, extra_arguments: &str) 
 }
 
 /// After a restart, a validator may vote before it serves its epochs, so this waits for both.
-fn wait_until_voting(workspace: &Workspace, url: &str) {
+pub fn wait_until_voting(workspace: &Workspace, url: &str) {
     wait_until("the validator votes", || {
         let status = serde_json::from_str::<Value>(
             &workspace.run_command(&format!("status --url {url} --timeout 1")).stdout,

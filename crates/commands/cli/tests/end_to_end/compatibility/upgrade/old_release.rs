@@ -13,12 +13,12 @@ use rustix::process::Signal;
 use super::stored_state::{Stage, StoredStates};
 use super::{
     VALIDATOR_COUNT, audit_ledger, check_ledger, format_node_command, get_fixture_directory,
-    kill_validator, read_results, start_validator,
+    kill_validator, read_manifest, read_results, start_validator,
 };
 use crate::compatibility::SUBMIT;
 use crate::compatibility::create::{WARNING, save_fixtures};
-use crate::epochs::apply_change;
 use crate::epochs::grants::{expect_debit, give_grant};
+use crate::epochs::{apply_change, wait_until_voting};
 use crate::harness::{Process, Workspace, find_free_ports, lock_machine, wait_until};
 
 /// Slow provers and a long pipeline leave several heights unfinalized at any time.
@@ -107,6 +107,13 @@ fn ledger_that_is_upgraded_under_load_passes_the_seal_and_uses_a_grant() {
     for index in 0..VALIDATOR_COUNT {
         stored.read_validator(&run.workspace, index);
         run.validators[index] = start_validator(&run.workspace, index);
+    }
+    for index in 0..VALIDATOR_COUNT {
+        let manifest = read_manifest(&run.workspace);
+        wait_until_voting(
+            &run.workspace,
+            manifest["validators"][index]["api_url"].as_str().unwrap(),
+        );
     }
     apply_change(&run.workspace, "--rules-version 2");
     let lock = give_grant(&run.workspace, 1, true);
