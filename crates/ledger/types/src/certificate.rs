@@ -39,6 +39,9 @@ pub struct Vote<T> {
     pub signature: BlsSignature,
 }
 
+/// The sum of any number of votes. It proves nothing, and adds up with others to a [`Certificate`].
+pub type VoteSum<T> = Certificate<T>;
+
 /// A bitmap of validators, least significant bit first, without trailing zero bytes.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct SignerSet(#[borsh(deserialize_with = "deserialize_bitmap")] Vec<u8>);
@@ -95,6 +98,21 @@ impl SignerSet {
 
     pub fn count_signers(&self) -> usize {
         self.0.iter().map(|byte| byte.count_ones() as usize).sum()
+    }
+
+    pub fn iterate_signers(&self) -> impl Iterator<Item = ValidatorIndex> {
+        let indices = (0..8 * self.0.len()).map(|index| ValidatorIndex(index as u16));
+        indices.filter(|&validator| self.contains(validator))
+    }
+
+    pub fn insert_all(&mut self, other: &Self) {
+        self.0.resize(self.0.len().max(other.0.len()), 0);
+        self.0.iter_mut().zip(&other.0).for_each(|(byte, other)| *byte |= other);
+    }
+
+    /// The size of the intersection with `other`.
+    pub fn count_common(&self, other: &Self) -> usize {
+        self.0.iter().zip(&other.0).map(|(byte, other)| (byte & other).count_ones() as usize).sum()
     }
 
     /// Lists the validators, refusing a second encoding and bits outside `committee`.

@@ -48,7 +48,7 @@ pub(crate) fn deserialize_references(reader: &mut impl Read) -> Result<Vec<(u16,
     read_vector(reader, "text reference count", MAX_REQUEST_OPERATIONS)
 }
 
-pub(crate) fn read_vector<T: BorshDeserialize>(
+pub fn read_vector<T: BorshDeserialize>(
     reader: &mut impl Read,
     name: &str,
     limit: usize,

@@ -121,6 +121,7 @@ impl Consensus {
     pub(crate) fn observe_quorum(&mut self, certificate: Verified<QuorumCertificate>) {
         self.check_own_signature(certificate.statement.round, &certificate.signers);
         self.rejoin.record_witness(&certificate);
+        self.finish_certified_round(certificate.statement);
         let was_incomplete = self.record().may_have_lost_later_epoch;
         self.safety.observe_quorum(certificate);
         if was_incomplete && !self.record().may_have_lost_later_epoch {

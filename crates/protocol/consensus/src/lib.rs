@@ -26,6 +26,7 @@ mod message;
 mod rejoin;
 pub mod safety;
 mod state;
+mod votes;
 
 pub use certificates::{CertificateRefs, NewCertificates, VerifiedCertificates};
 pub use message::*;

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use silverbrook_types::limits::MAX_UNFINALIZED_BATCHES;
 use silverbrook_types::{
     Aggregation, Collected, Committee, FinalityCertificate, FinalityHeader, Height, ValidatorIndex,
-    Verified, Vote, VoteCollector, VoteSet,
+    Verified, Vote, VoteCollector, VoteSet, VoteSum,
 };
 
 pub struct CertificateStore {
@@ -66,6 +66,22 @@ impl CertificateStore {
     ) -> Option<VoteSet<FinalityHeader>> {
         let height = Some(vote.statement.height).filter(|&height| self.is_missing(height))?;
         self.collectors.entry(height).or_default().add_vote(&self.committee, voter, vote)
+    }
+
+    /// Like [`Self::add_vote`]. `None` unless `sum` is new. See [`VoteCollector::add_sum`].
+    pub fn add_sum(
+        &mut self,
+        sender: ValidatorIndex,
+        sum: VoteSum<FinalityHeader>,
+    ) -> Option<Option<VoteSet<FinalityHeader>>> {
+        let height = Some(sum.statement.height).filter(|&height| self.is_missing(height))?;
+        let votes = self.collectors.entry(height).or_default();
+        votes.is_new_sum(sender, &sum).then(|| votes.add_sum(&self.committee, sender, sum))
+    }
+
+    /// The votes of the heights without a certificate, lowest first.
+    pub fn iterate_votes(&mut self) -> impl Iterator<Item = &mut VoteCollector<FinalityHeader>> {
+        self.collectors.values_mut()
     }
 
     pub fn handle_aggregation(

@@ -13,7 +13,7 @@ use silverbrook_types::{
     deserialize_requests,
 };
 
-use crate::{Evidence, Profile};
+use crate::{CollectorPlan, Evidence, Profile, VoteSums};
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 #[expect(clippy::large_enum_variant, reason = "a message is moved once; boxing would allocate")]
@@ -51,9 +51,11 @@ pub enum Message {
         #[borsh(deserialize_with = "deserialize_requests")]
         requests: Vec<SignedRequest>,
     },
-    /// The leader asks for finality votes to go to these validators. A voter returns the message if they
-    /// send it no certificates.
-    Collectors([ValidatorIndex; 2]),
+    /// The leader names the validators to which votes go.
+    Collectors(CollectorPlan),
+    VoteSums(VoteSums),
+    /// The sender's collectors send it no certificates.
+    Unserved,
     /// For the leader to seal.
     Change(Arc<ApprovedChange>),
     /// Asks for an empty batch on an idle chain.
@@ -149,9 +151,11 @@ impl Message {
 
     /// What the message counts for in a peer's budget (rule B4), and whether it comes with every height.
     pub(crate) fn compute_charge(&self) -> (usize, bool) {
+        use ConsensusMessage::{Proposal, Sync, Vote};
         const FREQUENT_BYTES: usize = 128;
         match self {
-            Self::Consensus(ConsensusMessage::Vote(_))
+            Self::Consensus(Vote(_) | Proposal(_) | Sync(_))
+            | Self::VoteSums(_)
             | Self::FinalityVote(_)
             | Self::FinalityCertificate(_) => (FREQUENT_BYTES, true),
             _ => (borsh::object_length(self).unwrap_or(0), false),
@@ -172,7 +176,9 @@ impl Message {
         use ConsensusMessage::{Complaint, Timeout, Vote};
         matches!(
             self,
-            Self::FinalityVote(_) | Self::Consensus(Vote(_) | Timeout { .. } | Complaint { .. })
+            Self::FinalityVote(_)
+                | Self::VoteSums(_)
+                | Self::Consensus(Vote(_) | Timeout { .. } | Complaint { .. })
         )
     }
 
@@ -205,6 +211,8 @@ impl Message {
             Self::Report(_) => "overdue",
             Self::Notice(_) => "notice",
             Self::Collectors(_) => "collectors",
+            Self::VoteSums(_) => "vote_sums",
+            Self::Unserved => "unserved",
             Self::HeartbeatRequest => "heartbeat_request",
             Self::Change(_) => "change",
             Self::Keepalive => "keepalive",

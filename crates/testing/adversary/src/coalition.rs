@@ -99,8 +99,12 @@ define_parameters! {
     expired_forward_rate: [4, 16],
     /// They name reports of every validator to an honest leader, which none has sent.
     sends_false_notices: [1],
-    /// A collector among them sends its certificates only to the honest leader and to colluders.
+    /// A collector among them sends certificates and proposals only to the honest leader and to colluders.
     certifies_only_to_leader: [1],
+    /// Under an honest leader they do not vote, and a collector among them omits one voter in this many.
+    omitted_voter_period: [2, 4],
+    /// Under an honest leader they do not vote, and a collector among them sends invalid sums.
+    sends_invalid_sums: [1],
     /// Each tells this many honest validators per tick that it holds the proofs of all heights.
     false_proved_height_count: [1, 8],
     /// They all pull from one honest voter at a time, for this long each.

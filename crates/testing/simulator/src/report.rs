@@ -14,7 +14,8 @@ pub const TERM_DELAY_BOUND_MS: u64 = 1100;
 /// The requests of this period form one group in the search for a backlog.
 const BACKLOG_GROUP_MS: u64 = 250;
 /// Messages that carry a vote or a certificate.
-const VOTE_KINDS: [&str; 8] = [
+const VOTE_KINDS: [&str; 9] = [
+    "vote_sums",
     "ordering_vote",
     "finality_vote",
     "timeout",

@@ -378,3 +378,41 @@ fn h3_invalid_timeout_certificate_costs_at_most_twenty_times_that_of_one_group()
     let (one_group, all_groups) = (measure_rejection(signers.len()), measure_rejection(1));
     assert!(all_groups < 20 * one_group, "250 groups take {all_groups:?}, and one {one_group:?}");
 }
+
+#[test]
+fn overlapping_sums_and_single_votes_add_up_to_a_certificate_without_the_invalid_ones() {
+    let (fixture, statement) = (Fixture::new(10), create_statement(1));
+    let committee = &fixture.committee;
+    // The vote of validator 9 signs another round.
+    let create_sum = |voters: &[u16]| {
+        let (mut collector, mut invalid_voters) = (VoteCollector::default(), Vec::new());
+        for &voter in voters {
+            let signed = create_statement(1 + u64::from(voter == 9));
+            let vote = Vote { statement, ..fixture.cast_vote(voter, signed).1 };
+            collector.add_vote(committee, ValidatorIndex(voter), vote);
+        }
+        let (own_index, members) = (ValidatorIndex(voters[0]), committee.validators().collect());
+        let set = collector.take_partial_set(own_index, &members).unwrap();
+        assert_eq!(collector.take_partial_set(own_index, &members), None);
+        let sum = set.compute_sum(committee, &mut invalid_voters).unwrap();
+        assert_eq!(invalid_voters.len(), usize::from(voters.contains(&9)));
+        sum
+    };
+    let forged = VoteSum { signers: (0..5).map(ValidatorIndex).collect(), ..create_sum(&[0]) };
+    let mut collector = VoteCollector::default();
+    for (sender, sum) in [(0, create_sum(&[0, 1, 2])), (1, create_sum(&[1, 2, 3, 4])), (2, forged)]
+    {
+        assert_eq!(collector.add_sum(committee, ValidatorIndex(sender), sum), None);
+    }
+    let set = collector.add_sum(committee, ValidatorIndex(5), create_sum(&[5, 6, 9])).unwrap();
+    let aggregation = set.aggregate(committee);
+    assert_eq!(aggregation.result, Err(vec![ValidatorIndex(2)]));
+    assert!(matches!(collector.handle_aggregation(committee, aggregation), Collected::Pending));
+    let mut add_vote = |voter| {
+        collector.add_vote(committee, ValidatorIndex(voter), fixture.cast_vote(voter, statement).1)
+    };
+    assert_eq!(add_vote(3), None);
+    let aggregation = add_vote(0).unwrap().aggregate(committee);
+    assert_eq!(aggregation.single_voters, [ValidatorIndex(0)].into_iter().collect());
+    assert_eq!(aggregation.result.unwrap().signers, (0..7).map(ValidatorIndex).collect());
+}

@@ -1,103 +1,292 @@
-//! The validators that sum the finality votes for a leader with little CPU (rule F5).
+//! The leader's choice of parts and collectors (rule F5).
 //!
-//! Votes go to an incumbent and a challenger. Whichever certifies more heights first stays, so a faulty
-//! collector keeps its role only by being faster than the honest ones.
+//! The leader gets every sum and every repeated vote, so a certificate does not depend on collectors. It
+//! never takes over a part: a leader that is late because it is overloaded would then get more work.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
 
 use rand::Rng;
-use rand::seq::IteratorRandom;
-use silverbrook_types::{Height, SignerSet, ValidatorIndex};
+use rand::seq::SliceRandom;
+use silverbrook_types::{Committee, SignerSet, Throttle, Time, ValidatorIndex};
 
-/// The heights over which two collectors are compared.
-const HEIGHTS_PER_TRIAL: u32 = 40;
-/// The heights that the leader collects before it delegates. Each failed trial multiplies them by
-/// `BACKOFF_FACTOR`, and each other trial halves them.
-const MIN_OWN_HEIGHT_COUNT: u32 = 5;
-const MAX_OWN_HEIGHT_COUNT: u32 = 1280;
-const BACKOFF_FACTOR: u32 = 4;
+use crate::collection::{CollectorPlan, MAX_COLLECTORS_PER_PART, MAX_PART_COUNT, Part};
+
+/// One may pause or fail without a delay.
+const COLLECTORS_PER_PART: usize = 2;
+/// A larger site is divided.
+const MAX_PART_SIZE: usize = 128;
+/// The sites with a smaller share of the validators count as one, or are left to the leader.
+const MAX_SITE_COUNT: usize = MAX_PART_COUNT / 2;
+const REVIEW_INTERVAL_MS: u64 = 250;
+/// A collector has failed once its last sum is this many certified heights and this long ago.
+const MAX_SILENT_HEIGHT_COUNT: u32 = 4;
+const MAX_SILENCE_MS: u64 = 400;
+/// A busy leader reads the repeated votes of all peers before one collector's backlog of sums. So a vote
+/// counts as omitted only if no sum has its voter this long after a certificate has needed it.
+const SUM_TIMEOUT_MS: u64 = 250;
+/// A part's collectors have failed once they have omitted this many votes in one window.
+const MAX_OMISSION_COUNT: usize = 3;
+const OMISSION_WINDOW_MS: u64 = 5000;
+/// Votes may go to a part's earlier collectors for this long after a change.
+const HANDOVER_MS: u64 = 500;
+const FAILURE_MEMORY_MS: u64 = 120_000;
+const MAX_DIVISION_INTERVAL_MS: u64 = 60_000;
+
+/// A validator as the leader knows it. All but `is_usable` may rest on its own claims.
+#[derive(Clone, Copy)]
+pub struct Candidate {
+    pub site: u32,
+    pub thread_count: u16,
+    pub is_usable: bool,
+    pub is_slow: bool,
+}
 
 pub struct CollectorSelector {
     own_index: ValidatorIndex,
-    /// More voters than this could replace the leader, together with the faulty ones.
-    max_unserved_count: usize,
-    incumbent: ValidatorIndex,
-    challenger: Option<ValidatorIndex>,
-    own_height_count: u32,
-    /// First votes up to this height may have been sent to the leader.
-    last_own_height: Height,
-    trial: Trial,
+    committee: Committee,
+    plan: CollectorPlan,
+    records: BTreeMap<ValidatorIndex, CollectorRecord>,
+    failure_times_ms: BTreeMap<ValidatorIndex, u64>,
+    /// The validators that have voted in this term.
+    voters: SignerSet,
+    /// The voters that have asked for the leader's own proposals and certificates.
+    unserved: SignerSet,
+    /// The voters whose single vote an overdue certificate has needed, each with the time. The leader serves them.
+    suspected_omissions_ms: BTreeMap<ValidatorIndex, u64>,
+    /// By part.
+    omission_counts: Vec<usize>,
+    omission_timer: Throttle,
+    first_review_ms: Option<u64>,
+    review_timer: Throttle,
+    division_timer: Throttle,
 }
 
-#[derive(Default)]
-struct Trial {
-    height_count: u32,
-    /// The heights that the challenger certified first.
-    challenger_count: u32,
-
-    unserved: SignerSet,
+struct CollectorRecord {
+    /// Its appointment, or the last change of its part's members.
+    changed_ms: u64,
+    silent_since_ms: u64,
+    silent_height_count: u32,
 }
 
 impl CollectorSelector {
-    pub fn new(own_index: ValidatorIndex, max_faulty: usize) -> Self {
+    pub fn new(own_index: ValidatorIndex, committee: Committee) -> Self {
         Self {
             own_index,
-            max_unserved_count: max_faulty / 2,
-            incumbent: own_index,
-            challenger: None,
-            own_height_count: MIN_OWN_HEIGHT_COUNT,
-            last_own_height: Height(0),
-            trial: Trial::default(),
+            committee,
+            plan: CollectorPlan::default(),
+            records: BTreeMap::new(),
+            failure_times_ms: BTreeMap::new(),
+            voters: SignerSet::default(),
+            unserved: SignerSet::default(),
+            suspected_omissions_ms: BTreeMap::new(),
+            omission_counts: Vec::new(),
+            omission_timer: Throttle::default(),
+            first_review_ms: None,
+            review_timer: Throttle::default(),
+            division_timer: Throttle::default(),
         }
     }
 
-    /// The two are equal while the leader collects alone.
-    pub fn get_collectors(&self) -> [ValidatorIndex; 2] {
-        [self.incumbent, self.challenger.unwrap_or(self.incumbent)]
+    pub fn plan(&self) -> &CollectorPlan {
+        &self.plan
     }
 
-    /// `voter` gets its certificates from other peers than `collectors`.
-    pub fn record_unserved(&mut self, voter: ValidatorIndex, collectors: [ValidatorIndex; 2]) {
-        if collectors == self.get_collectors() {
-            self.trial.unserved.insert(voter);
+    /// The peers that get the leader's own proposals and certificates, collectors first.
+    pub fn list_audience(&self) -> Vec<ValidatorIndex> {
+        let voters = self.committee.validators().filter(|&voter| {
+            let is_collected =
+                self.plan.find_part(voter).is_some_and(|part| !part.collectors.is_empty());
+            (!is_collected
+                || self.unserved.contains(voter)
+                || self.suspected_omissions_ms.contains_key(&voter))
+                && voter != self.own_index
+                && self.plan.find_collected_part(voter).is_none()
+        });
+        self.plan.iterate_collectors().chain(voters).collect()
+    }
+
+    pub fn record_vote(&mut self, voter: ValidatorIndex) {
+        self.voters.insert(voter);
+    }
+
+    pub fn record_sum(&mut self, now: Time, collector: ValidatorIndex, signers: &SignerSet) {
+        self.suspected_omissions_ms.retain(|&voter, _| !signers.contains(voter));
+        if let Some(record) = self.records.get_mut(&collector) {
+            (record.silent_since_ms, record.silent_height_count) = (now.monotonic_ms, 0);
         }
     }
 
-    /// `source` was the first to supply the certificate of `height`. Returns whether the collectors changed.
-    pub fn record_certificate(
+    /// `sender` has formed a certificate. Its last vote is in no sum.
+    pub fn record_formed_certificate(&mut self, sender: ValidatorIndex) {
+        if let Some(part) = self.plan.find_collected_part(sender) {
+            self.suspected_omissions_ms.retain(|&voter, _| !part.members.contains(voter));
+        }
+    }
+
+    pub fn record_certified_height(&mut self, now: Time) {
+        let silent = self.records.extract_if(.., |_, record| {
+            record.silent_height_count += 1;
+            record.silent_height_count >= MAX_SILENT_HEIGHT_COUNT
+                && now.since(record.silent_since_ms) >= MAX_SILENCE_MS
+        });
+        for (collector, _) in silent {
+            self.failure_times_ms.insert(collector, now.monotonic_ms);
+        }
+    }
+
+    /// An overdue certificate has needed the votes of `voters`, which were in no sum.
+    pub fn record_single_votes(&mut self, now: Time, voters: &SignerSet) {
+        for voter in voters.iterate_signers() {
+            self.suspected_omissions_ms.entry(voter).or_insert(now.monotonic_ms);
+        }
+    }
+
+    fn count_omissions(&mut self, now: Time) {
+        let is_expired = |_: &_, time_ms: &mut u64| now.since(*time_ms) >= SUM_TIMEOUT_MS;
+        let omitted = self.suspected_omissions_ms.extract_if(.., is_expired);
+        let voters = &omitted.map(|(voter, _)| voter).collect();
+        if self.omission_timer.try_acquire(now, OMISSION_WINDOW_MS) {
+            self.omission_counts.clear();
+        }
+        self.omission_counts.resize(self.plan.parts.len(), 0);
+        for index in 0..self.plan.parts.len() {
+            let part = &self.plan.parts[index];
+            if self.is_settled(now, part) {
+                self.omission_counts[index] += part.members.count_common(voters);
+            }
+            if self.omission_counts[index] >= MAX_OMISSION_COUNT {
+                self.omission_counts[index] = 0;
+                self.record_failure(now, index);
+            }
+        }
+    }
+
+    /// `voter` gets its certificates by gossip.
+    pub fn record_unserved(&mut self, now: Time, voter: ValidatorIndex) {
+        self.unserved.insert(voter);
+        let has_failed = |part: &Part| {
+            self.is_settled(now, part)
+                && 2 * part.members.count_common(&self.unserved) > part.members.count_signers()
+        };
+        if let Some(index) = self.plan.parts.iter().position(has_failed) {
+            self.record_failure(now, index);
+        }
+    }
+
+    /// Replaces the collectors that have failed or have a better successor. Returns whether the plan has changed.
+    pub fn review_plan(
         &mut self,
-        (source, height): (ValidatorIndex, Height),
-        proved_height: Height,
-        candidates: impl Iterator<Item = ValidatorIndex> + Clone,
+        now: Time,
+        describe_candidate: impl Fn(ValidatorIndex) -> Candidate,
         rng: &mut impl Rng,
     ) -> bool {
-        let (previous, trial) = (self.get_collectors(), &mut self.trial);
-        trial.height_count += 1;
-        trial.challenger_count += u32::from(Some(source) == self.challenger);
-        let is_delegating = self.incumbent != self.own_index;
-        // Only repeated votes reach a leader that delegates.
-        let have_both_failed = is_delegating
-            && (source == self.own_index && height > self.last_own_height
-                || trial.unserved.count_signers() > self.max_unserved_count);
-        let trial_length = if is_delegating { HEIGHTS_PER_TRIAL } else { self.own_height_count };
-        if have_both_failed {
-            self.incumbent = self.own_index;
-            self.own_height_count =
-                (BACKOFF_FACTOR * self.own_height_count).min(MAX_OWN_HEIGHT_COUNT);
-        } else if trial.height_count < trial_length {
+        self.count_omissions(now);
+        let is_lost = |collector| {
+            !self.records.contains_key(&collector) || !describe_candidate(collector).is_usable
+        };
+        let is_urgent = self.plan.iterate_collectors().any(is_lost);
+        if !self.review_timer.try_acquire(now, REVIEW_INTERVAL_MS) && !is_urgent {
             return false;
-        } else if is_delegating {
-            let winner =
-                self.challenger.filter(|_| 2 * trial.challenger_count > trial.height_count);
-            self.incumbent = winner.unwrap_or(self.incumbent);
-            self.own_height_count = (self.own_height_count / 2).max(MIN_OWN_HEIGHT_COUNT);
-        } else {
-            self.incumbent = candidates.clone().choose(rng).unwrap_or(self.own_index);
-            self.last_own_height = proved_height;
         }
-        // A leader that collects has no challenger, who could keep it from sending out a certificate.
-        let is_eligible =
-            |&candidate: &ValidatorIndex| ![candidate, self.own_index].contains(&self.incumbent);
-        self.challenger = candidates.filter(is_eligible).choose(rng);
-        self.trial = Trial::default();
-        self.get_collectors() != previous
+        self.failure_times_ms.retain(|_, time_ms| now.since(*time_ms) < FAILURE_MEMORY_MS);
+        // Labels settle soon after a start. A false one must not move votes in flight again and again.
+        let age_ms = now.since(*self.first_review_ms.get_or_insert(now.monotonic_ms));
+        let division = match self
+            .division_timer
+            .try_acquire(now, (age_ms / 2).min(MAX_DIVISION_INTERVAL_MS))
+        {
+            true => divide_by_site(&self.committee, |index| describe_candidate(index).site),
+            false => self.plan.parts.iter().map(|part| part.members.clone()).collect(),
+        };
+        let create_part = |members| self.create_part(members, &describe_candidate, rng);
+        let plan = CollectorPlan { parts: division.into_iter().map(create_part).collect() };
+        self.records.retain(|&collector, _| plan.find_collected_part(collector).is_some());
+        for part in &plan.parts {
+            for &collector in &part.collectors {
+                let record = self.records.entry(collector).or_insert(CollectorRecord {
+                    changed_ms: now.monotonic_ms,
+                    silent_since_ms: now.monotonic_ms,
+                    silent_height_count: 0,
+                });
+                if self.plan.find_part(collector).is_none_or(|old| old.members != part.members) {
+                    record.changed_ms = now.monotonic_ms;
+                }
+            }
+        }
+        std::mem::replace(&mut self.plan, plan) != self.plan
     }
+
+    /// Every faulty validator may claim a large machine. So after a failure, only one collector of the
+    /// part is chosen for its threads, and two at random.
+    fn create_part(
+        &self,
+        members: SignerSet,
+        describe_candidate: impl Fn(ValidatorIndex) -> Candidate,
+        rng: &mut impl Rng,
+    ) -> Part {
+        let is_eligible =
+            |&member: &_| member != self.own_index && describe_candidate(member).is_usable;
+        let mut collectors: Vec<_> = members.iterate_signers().filter(is_eligible).collect();
+        let mut sort_candidates = |candidates: &mut [ValidatorIndex], counts_threads: bool| {
+            candidates.shuffle(rng);
+            candidates.sort_by_cached_key(|member| {
+                let Candidate { thread_count, is_slow, .. } = describe_candidate(*member);
+                let has_failed = self.failure_times_ms.contains_key(member);
+                let (is_absent, is_new) =
+                    (!self.voters.contains(*member), !self.records.contains_key(member));
+                (
+                    has_failed,
+                    is_slow,
+                    is_absent,
+                    Reverse(counts_threads.then_some(thread_count)),
+                    is_new,
+                )
+            });
+        };
+        sort_candidates(&mut collectors, true);
+        let has_failure = self.failure_times_ms.keys().any(|&index| members.contains(index));
+        if let ([_, others @ ..], true) = (&mut collectors[..], has_failure) {
+            sort_candidates(others, false);
+        }
+        collectors.truncate(if has_failure {
+            MAX_COLLECTORS_PER_PART
+        } else {
+            COLLECTORS_PER_PART
+        });
+        collectors.sort_unstable();
+        Part { members, collectors }
+    }
+
+    /// Whether a collector has had time to get the votes of all of `part`.
+    fn is_settled(&self, now: Time, part: &Part) -> bool {
+        let mut records = part.collectors.iter().filter_map(|index| self.records.get(index));
+        records.any(|record| now.since(record.changed_ms) >= HANDOVER_MS)
+    }
+
+    /// All collectors of the part at `index` have failed.
+    fn record_failure(&mut self, now: Time, index: usize) {
+        let part = &self.plan.parts[index];
+        tracing::info!(collectors = ?part.collectors, "replacing the collectors of a part");
+        part.members.iterate_signers().for_each(|member| self.unserved.remove(member));
+        for &collector in &part.collectors {
+            self.records.remove(&collector);
+            self.failure_times_ms.insert(collector, now.monotonic_ms);
+        }
+    }
+}
+
+fn divide_by_site(
+    committee: &Committee,
+    get_site: impl Fn(ValidatorIndex) -> u32,
+) -> Vec<SignerSet> {
+    let mut sites = BTreeMap::<_, Vec<_>>::new();
+    committee.validators().for_each(|index| sites.entry(get_site(index)).or_default().push(index));
+    let is_large = |site: &Vec<_>| site.len() * MAX_SITE_COUNT >= committee.size();
+    let (mut sites, small_sites): (Vec<_>, Vec<_>) = sites.into_values().partition(is_large);
+    // A few validators without a site are usually too slow to measure one, and so to collect.
+    sites.extend(Some(small_sites.concat()).filter(is_large));
+    let parts = (sites.iter())
+        .flat_map(|site| site.chunks(site.len().div_ceil(site.len().div_ceil(MAX_PART_SIZE))));
+    parts.take(MAX_PART_COUNT).map(|part| part.iter().copied().collect()).collect()
 }

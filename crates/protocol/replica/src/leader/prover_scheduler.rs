@@ -89,12 +89,6 @@ impl ProverScheduler {
         self.provers.values().map(|prover| prover.thread_count).max().unwrap_or(0)
     }
 
-    /// The provers that have delivered in this term, each with the threads that it claims.
-    pub fn iterate_trusted(&self) -> impl Iterator<Item = (ValidatorIndex, u16)> + Clone {
-        let trusted = self.provers.iter().filter(|(_, prover)| prover.is_verified());
-        trusted.map(|(&index, prover)| (index, prover.thread_count))
-    }
-
     /// Measures `sender`, if it was asked for a proof of `id`.
     pub fn record_delivery(&mut self, now: Time, sender: ValidatorIndex, id: BatchId) {
         let Some(assignment) = self.get_assignment(sender, id) else { return };

@@ -36,6 +36,8 @@ pub struct PacingTuning {
     /// O6: a validator trails while its response delay exceeds this, and this multiple of the median.
     pub trailing_delay_ms: u64,
     pub trailing_delay_factor: u64,
+    /// F5: a collector sends at most one message of sums per this interval.
+    pub sum_interval_ms: u64,
     /// B2: a loss is reports from over this share of the validators within this window.
     pub loss_percent: usize,
     pub loss_window_ms: u64,
@@ -74,6 +76,7 @@ impl Default for PacingTuning {
             slow_vote_ms: 20,
             trailing_delay_ms: 100,
             trailing_delay_factor: 2,
+            sum_interval_ms: 8,
             loss_percent: 10,
             loss_window_ms: 250,
             min_full_code_ms: 500,

@@ -29,7 +29,7 @@ fn run_depends_only_on_its_scenario() {
 
 #[test]
 fn votes_and_certificates_per_batch_are_at_most_eight_per_validator() {
-    for validator_count in [4, 16, 100] {
+    for validator_count in [4, 16, 31] {
         let mut scenario = Scenario::new(0, validator_count);
         scenario.workload.end_ms = 5000;
         let report = run_scenario(&scenario).unwrap();

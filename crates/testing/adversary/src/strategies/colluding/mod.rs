@@ -14,7 +14,8 @@ use silverbrook_consensus::ConsensusMessage;
 use silverbrook_replica::{Message, Output, Profile};
 use silverbrook_types::limits::RETRY_INTERVAL_MS;
 use silverbrook_types::{
-    BatchProof, Complaint, Height, SignedRequest, Throttle, Time, Transition, ValidatorIndex, Vote,
+    BatchProof, Complaint, Digest, Height, SignedRequest, Throttle, Time, Transition,
+    ValidatorIndex, Vote,
 };
 
 use self::branch::BranchLeader;
@@ -114,6 +115,14 @@ impl Strategy for Colluding {
         if attacker.is_leader() {
             return self.leader.filter_message(attacker, from, message);
         }
+        let period = self.coalition.parameters.omitted_voter_period;
+        if matches!(
+            message,
+            Message::FinalityVote(_) | Message::Consensus(ConsensusMessage::Vote(_))
+        ) && u64::from(from.0).checked_rem(period) == Some(0)
+        {
+            return None;
+        }
         if let Message::Withdrawal(id) = message
             && self.coalition.parameters.sends_false_completions > 0
         {
@@ -170,6 +179,14 @@ impl Strategy for Colluding {
             }
         }
         let is_leader_honest = self.is_leader_honest(attacker);
+        if let Message::VoteSums(sums) = &mut message
+            && is_leader_honest
+            && parameters.sends_invalid_sums > 0
+        {
+            let signature = attacker.context.signer.sign_vote(Digest::default());
+            sums.ordering.iter_mut().for_each(|sum| sum.signature = signature);
+            sums.finality.iter_mut().for_each(|sum| sum.signature = signature);
+        }
         let is_withheld = match &message {
             Message::Consensus(ConsensusMessage::Complaint { .. }) if !is_leader_honest => return,
             Message::Consensus(ConsensusMessage::Resignation(_))
@@ -201,13 +218,22 @@ impl Strategy for Colluding {
             }
             Message::Broadcast(_) => parameters.withholds_shards > 0 && !attacker.is_leader(),
             Message::FinalityCertificate(_)
-                if is_leader_honest && parameters.certifies_only_to_leader > 0 =>
-            {
-                attacker.send(vec![attacker.status.leader], message.clone());
-                true
+            | Message::Consensus(ConsensusMessage::Proposal(_) | ConsensusMessage::Sync(_)) => {
+                if is_leader_honest && parameters.certifies_only_to_leader > 0 {
+                    attacker.send(vec![attacker.status.leader], message.clone());
+                }
+                is_leader_honest
+                    && parameters.withholds_votes + parameters.certifies_only_to_leader > 0
             }
-            Message::FinalityCertificate(_) => is_leader_honest && parameters.withholds_votes > 0,
-            _ => message.is_vote() && is_leader_honest && parameters.withholds_votes > 0,
+            Message::VoteSums(_) => is_leader_honest && parameters.withholds_votes > 0,
+            _ => {
+                message.is_vote()
+                    && is_leader_honest
+                    && parameters.withholds_votes
+                        + parameters.omitted_voter_period
+                        + parameters.sends_invalid_sums
+                        > 0
+            }
         };
         to.retain(|&peer| !is_withheld || self.coalition.validators.contains(peer));
         match attacker.is_leader() {

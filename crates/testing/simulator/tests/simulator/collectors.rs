@@ -1,0 +1,82 @@
+//! Site collectors that fail or lie (rule F5). All times are simulated.
+
+use silverbrook_adversary::Kind;
+use silverbrook_simulator::{Fault, Report, Scenario, run_scenario};
+
+use crate::support::{check_seeds, is_within_bound};
+
+const VALIDATOR_COUNT: u16 = 64;
+const ONSET_MS: u64 = 8000;
+const SETTLING_MS: u64 = 3000;
+
+/// Only faulty validators have large machines, so at the onset every collector is faulty.
+fn create_scenario(seed: u64, kind: Kind, strategy: &str) -> Scenario {
+    let mut scenario = (Scenario::new(seed, VALIDATOR_COUNT).with_uneven_load())
+        .with_adversaries(kind, ONSET_MS)
+        .with_faulty_leaders(0);
+    scenario.collusion = format!("complains=1,{strategy}").parse().unwrap();
+    let faulty: Vec<_> = scenario.adversaries.iter().map(|faulty| faulty.machine).collect();
+    let machines = 0..usize::from(VALIDATOR_COUNT);
+    scenario.small_machines = machines.filter(|machine| !faulty.contains(machine)).collect();
+    scenario.workload.retries_accepted_requests = false;
+    (scenario.workload.measure_from_ms, scenario.workload.end_ms) = (4000, 15_000);
+    scenario.prover.proof_bytes = 64;
+    scenario
+}
+
+/// No leader is replaced, P8 holds, and the median latency settles within a quarter of that after a
+/// crash of the same validators.
+fn check_attack(kind: Kind, strategy: &str) {
+    let is_expected = |scenario: &Scenario, report: &Report| {
+        let crashes = scenario.adversaries.iter().map(|it| (ONSET_MS, Fault::Crash(it.machine)));
+        let (adversaries, faults) = (Vec::new(), crashes.collect());
+        let crashed = run_scenario(&Scenario { adversaries, faults, ..scenario.clone() }).unwrap();
+        let [actual_ms, reference_ms] = [report, &crashed]
+            .map(|report| report.get_period_percentile_ms(ONSET_MS + SETTLING_MS.., 50));
+        println!("the settled median is {actual_ms} ms, and {reference_ms} ms after a crash");
+        is_within_bound(scenario, report)
+            && crashed.honest_replacement_count == 0
+            && 4 * actual_ms <= 5 * reference_ms
+    };
+    check_seeds(3, |seed| create_scenario(seed, kind, strategy), is_expected);
+}
+
+#[test]
+fn silent_collectors_are_replaced_while_every_honest_vote_is_needed() {
+    check_attack(Kind::Colluding, "withholds_votes=1");
+}
+
+#[test]
+fn collectors_that_omit_voters_are_replaced_while_every_honest_vote_is_needed() {
+    check_attack(Kind::Colluding, "omitted_voter_period=2");
+    check_attack(Kind::Colluding, "omitted_voter_period=4");
+}
+
+#[test]
+fn collectors_that_send_invalid_sums_are_replaced_while_every_honest_vote_is_needed() {
+    check_attack(Kind::Colluding, "sends_invalid_sums=1");
+}
+
+#[test]
+fn collectors_that_send_sums_but_no_certificates_are_replaced() {
+    check_attack(Kind::Colluding, "certifies_only_to_leader=1");
+}
+
+#[test]
+fn invalid_votes_in_every_part_delay_no_later_batch() {
+    check_attack(Kind::BadVotes, "");
+}
+
+/// A voter sends two votes to two collectors. Each sends it a proposal, a QC and a finality certificate.
+#[test]
+fn votes_and_certificates_per_batch_are_at_most_ten_per_validator_and_a_constant_for_sums() {
+    for validator_count in [100, 200] {
+        let mut scenario = Scenario::new(0, validator_count);
+        (scenario.workload.measure_from_ms, scenario.workload.end_ms) = (6000, 8000);
+        scenario.prover.proof_bytes = 64;
+        let report = run_scenario(&scenario).unwrap();
+        assert!(report.batch_count >= 20, "{report}");
+        let expected = 2 * u64::from(validator_count - 1)..=10 * u64::from(validator_count) + 800;
+        assert!(expected.contains(&report.count_votes_per_batch()), "{report}");
+    }
+}
