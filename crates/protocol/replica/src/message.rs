@@ -167,6 +167,11 @@ impl Message {
         !self.is_bulk() || matches!(self, Self::Broadcast(_) | Self::Assignment { .. })
     }
 
+    /// Whether the message is large, and sent only on request.
+    pub(crate) fn is_response(&self) -> bool {
+        matches!(self, Self::Proof(_) | Self::Batches(_) | Self::History(_) | Self::Evidence(_))
+    }
+
     /// Whether a rule limits the requests or ids in the message, but not the number of such messages.
     pub(crate) fn is_request_traffic(&self) -> bool {
         matches!(self, Self::Forward(_) | Self::Report(_) | Self::Notice(_))

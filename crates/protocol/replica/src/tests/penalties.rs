@@ -6,6 +6,7 @@ use silverbrook_simulator::{Circuit, ProverModel};
 use silverbrook_types::{ChangeError, Epoch, FinalityCertificate, MemberIndex};
 
 use super::*;
+use crate::budgets::PeerBudgets;
 use crate::job::{JobResult, Verdict};
 use crate::{Context, Message, Output, Replica};
 
@@ -35,6 +36,23 @@ fn is_peer_muted(send_inputs: impl FnOnce(&mut Replica, Time)) -> bool {
             .unwrap();
     send_inputs(&mut replica, create_time(HOUR_MS));
     std::iter::from_fn(|| replica.poll_output()).any(|output| matches!(output, Output::Mute { .. }))
+}
+
+#[test]
+fn b4_first_response_of_a_peer_that_was_never_asked_pauses_it() {
+    let send_message =
+        |message: Message| is_peer_muted(|replica, now| replica.handle_message(now, PEER, message));
+    assert!(send_message(Message::Batches(Vec::new())));
+    assert!(!send_message(Message::LossReport));
+}
+
+#[test]
+fn b4_response_has_no_penalty_for_a_minute_after_a_restart() {
+    let mut budgets = PeerBudgets::new(&create_committee(400));
+    budgets.expect_late_responses(create_time(0));
+    let penalties =
+        [59_999, 60_000].map(|now_ms| budgets.get_response_penalty_bytes(create_time(now_ms)));
+    assert_eq!(penalties, [0, 1_000_000]);
 }
 
 #[test]

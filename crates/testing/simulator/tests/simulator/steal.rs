@@ -46,7 +46,6 @@ fn crashed_third_leaves_a_settled_p99_within_one_and_a_half_seconds() {
 }
 
 #[test]
-#[ignore = "known failure: 2 of 6 seeds miss the limit; their p99 over the whole run is 1.5 and 2.9 s"]
 fn third_that_sends_junk_proofs_leaves_a_settled_p99_within_one_and_a_half_seconds() {
     check_case(Case::Attack(Kind::JunkProofs), 1, 1500);
 }
