@@ -10,6 +10,7 @@ use silverbrook_peers::PeerTable;
 use silverbrook_types::limits::RETRY_INTERVAL_MS;
 use silverbrook_types::{Throttle, ValidatorIndex};
 
+use crate::check_delay::{CheckDelay, is_outlier};
 use crate::monitor::ProbeResults;
 use crate::outbox::Outbox;
 use crate::settings::{MAX_CLAIMED_THREADS, Profile, ProfileTable, Settings};
@@ -44,6 +45,9 @@ pub struct Gossip {
     response_delay_ms: u32,
     response_delays_ms: BTreeMap<ValidatorIndex, u32>,
     quorum_delay_ms: u64,
+    /// Rule O6: this validator's check delay, and the last that each peer has published.
+    check_delay: CheckDelay,
+    check_delays_ms: BTreeMap<ValidatorIndex, u32>,
     /// The probes since the last reply.
     unanswered_count: u32,
     /// Limits the certificates that each peer gets to those of an honest rate of exchanges.
@@ -72,6 +76,8 @@ impl Gossip {
             response_delay_ms: 0,
             response_delays_ms: BTreeMap::new(),
             quorum_delay_ms: 0,
+            check_delay: CheckDelay::default(),
+            check_delays_ms: BTreeMap::new(),
             unanswered_count: 0,
             repair_timers: BTreeMap::new(),
             published: None,
@@ -133,15 +139,21 @@ impl Gossip {
         self.profiles.compute_settings()
     }
 
-    /// Rule O6. A large machine has cores to spare. A third of the claims cannot move the median
-    /// beyond the honest ones.
+    pub fn check_delay_mut(&mut self) -> &mut CheckDelay {
+        &mut self.check_delay
+    }
+
+    /// Rule O6. A large machine has cores to spare.
     pub fn is_trailing(&self, tuning: &PacingTuning) -> bool {
-        let claims = self.response_delays_ms.values().chain([&self.response_delay_ms]);
-        let mut delays_ms: Vec<_> = claims.copied().map(u64::from).collect();
-        let rank = delays_ms.len() / 2;
-        let median_ms = *delays_ms.select_nth_unstable(rank).1;
-        let limit_ms = tuning.trailing_delay_ms.max(tuning.trailing_delay_factor * median_ms);
-        u64::from(self.response_delay_ms) > limit_ms
+        let PacingTuning {
+            trailing_delay_ms,
+            trailing_check_ms,
+            trailing_delay_factor: factor,
+            ..
+        } = *tuning;
+        let check_ms = self.check_delay.get_average_ms();
+        (is_outlier(self.response_delay_ms, &self.response_delays_ms, trailing_delay_ms, factor)
+            || is_outlier(check_ms, &self.check_delays_ms, trailing_check_ms, factor))
             && self.profiles.own().prover_thread_count < MAX_CLAIMED_THREADS
     }
 
@@ -165,6 +177,8 @@ impl Gossip {
     ) {
         self.profiles.set_profile(from, Some(status.profile));
         self.response_delays_ms.insert(from, status.response_delay_ms);
+        // A peer that has checked nothing yet must not lower the median.
+        self.check_delays_ms.extend(status.check_delay_ms.map(|delay_ms| (from, delay_ms.get())));
         self.probe_results.status_count += 1;
         self.probe_results.late_status_count += u64::from(!status.has_timely_probe);
         match kind {
@@ -262,6 +276,7 @@ impl Gossip {
             profile: self.profiles.own(),
             site: self.site,
             response_delay_ms: self.response_delay_ms,
+            check_delay_ms: self.check_delay.get_average_ms().try_into().ok(),
             has_timely_probe: view.now.since(self.timely_reply_ms)
                 <= get_probe_timeout_ms(&view.settings),
         });

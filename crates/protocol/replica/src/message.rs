@@ -1,5 +1,6 @@
 //! Everything that replicas send to each other.
 
+use std::num::NonZeroU32;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -105,6 +106,8 @@ pub struct PeerStatus {
     pub site: u32,
     /// The longest recent time for which the sender did not run, or waited for its disk (rule L1).
     pub response_delay_ms: u32,
+    /// The usual time that the sender takes to check a proof (rule O6).
+    pub check_delay_ms: Option<NonZeroU32>,
     /// Whether the sender has just had a timely answer to a probe (rule L6).
     pub has_timely_probe: bool,
 }

@@ -33,8 +33,10 @@ pub struct PacingTuning {
     /// O6: up to this share of the validators are slow voters, if their votes trail the median by this on average.
     pub slow_voter_percent: usize,
     pub slow_vote_ms: u64,
-    /// O6: a validator trails while its response delay exceeds this, and this multiple of the median.
+    /// O6: a validator trails while its response delay or its check delay exceeds its limit here, and this
+    /// multiple of the median.
     pub trailing_delay_ms: u64,
+    pub trailing_check_ms: u64,
     pub trailing_delay_factor: u64,
     /// F5: a collector sends at most one message of sums per this interval.
     pub sum_interval_ms: u64,
@@ -75,6 +77,7 @@ impl Default for PacingTuning {
             slow_voter_percent: 6,
             slow_vote_ms: 20,
             trailing_delay_ms: 100,
+            trailing_check_ms: 20,
             trailing_delay_factor: 2,
             sum_interval_ms: 8,
             loss_percent: 10,
