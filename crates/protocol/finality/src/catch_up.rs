@@ -30,6 +30,8 @@ pub struct CatchUp {
     sources: VecDeque<ValidatorIndex>,
     /// The sender of the last valid answer.
     last_source: Option<ValidatorIndex>,
+    /// The time of the first poll after that answer. `None` until then.
+    answered_ms: Option<u64>,
     /// Peers that no longer hold the next height.
     refusals: BTreeSet<ValidatorIndex>,
     state_sync: Throttle,
@@ -76,7 +78,7 @@ impl CatchUp {
         if let Some(request) = self.requests.get_mut(&height) {
             if verified.is_some() {
                 self.sources.push_back(sender);
-                self.last_source = Some(sender);
+                (self.last_source, self.answered_ms) = (Some(sender), None);
             }
             let verified = verified.map(|history| (sender, history));
             *request = Request { verified, ..Request::default() };
@@ -88,12 +90,14 @@ impl CatchUp {
         self.requests.get_mut(&height)?.verified.take()
     }
 
-    /// `is_next_in_chain` says whether this validator holds the batch after `finalized_height`.
+    /// `is_next_in_chain` says whether this validator holds the batch after `finalized_height`, and
+    /// `is_held` whether it has all of a height, and only lacks the time to verify it.
     pub fn poll_actions(
         &mut self,
         now: Time,
         (finalized_height, target_height): (Height, Height),
         is_next_in_chain: bool,
+        is_held: impl Fn(Height) -> bool,
         peers: &AvailablePeers,
         rng: &mut impl Rng,
     ) -> Vec<CatchUpAction> {
@@ -110,12 +114,17 @@ impl CatchUp {
             now.since(self.progress.get_or_insert((finalized_height, now.monotonic_ms)).1);
         let tolerated_lag = if is_next_in_chain { REQUEST_WINDOW } else { 1 };
         self.is_active |= stall_ms >= RETRY_INTERVAL_MS || lag > tolerated_lag;
+        // While answers arrive, the others are probably queued behind them, and copies would delay them.
+        let is_answered = self.last_source.is_some()
+            && now.since(*self.answered_ms.get_or_insert(now.monotonic_ms)) < RETRY_INTERVAL_MS;
         let mut actions = Vec::new();
         for height in (1..=lag.min(REQUEST_WINDOW)).map(|offset| finalized_height + offset) {
             let request = self.requests.entry(height).or_default();
             if self.is_active
                 && !request.is_verifying
                 && request.verified.is_none()
+                && (!is_answered || !request.is_repeated || height == finalized_height.next())
+                && !is_held(height)
                 && request.retry.try_acquire(now, RETRY_INTERVAL_MS)
             {
                 let (source, random_count) = match request.is_repeated {

@@ -40,6 +40,10 @@ impl ProofInbox {
         }
     }
 
+    pub fn has_proof(&self, batch: BatchRef) -> bool {
+        self.queues.contains_key(&batch)
+    }
+
     pub fn take_proof(&mut self, batch: BatchRef) -> Option<QueuedProof> {
         let first = self.queues.get_mut(&batch)?.remove(0);
         self.remove_empty_queues();

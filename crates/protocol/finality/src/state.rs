@@ -169,8 +169,10 @@ impl Finality {
         unproved.map(|slot| (slot.batch.get_ref(), slot.cost.work_ms)).collect()
     }
 
-    pub fn is_verifying(&self, id: BatchId) -> bool {
-        self.slots.iter().any(|slot| slot.batch.id == id && slot.is_verifying)
+    /// Whether a proof of `batch` is verified, or awaits its verdict or its turn.
+    pub fn has_proof(&self, batch: BatchRef) -> bool {
+        let mut slots = self.slots.iter().filter(|slot| slot.batch.id == batch.id);
+        slots.any(|slot| slot.proof.is_some() || slot.is_verifying) || self.inbox.has_proof(batch)
     }
 
     /// Rule O4: the highest height up to which no unproved batch exceeds `max_size_class`, and all

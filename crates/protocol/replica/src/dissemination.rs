@@ -247,7 +247,7 @@ impl Dissemination {
         let max_height = self.claimed_proved_height.max(view.certificates.get_certified_height());
         let unproved = view.finality.list_unproved().into_iter().map(|(batch, _)| batch);
         let missing: Vec<_> = unproved
-            .filter(|batch| batch.height <= max_height && !view.finality.is_verifying(batch.id))
+            .filter(|batch| batch.height <= max_height && !view.finality.has_proof(*batch))
             .map(|batch| batch.id)
             .collect();
         let due = self.proof_puller.take_due(view.now, &missing).into_iter();

@@ -24,6 +24,7 @@ struct Follower {
     finalized_height: Height,
     target_height: Height,
     is_next_in_chain: bool,
+    held_heights: BTreeSet<Height>,
     state_sync_count: usize,
 }
 
@@ -38,6 +39,7 @@ impl Follower {
             finalized_height: Height(0),
             target_height: Height(target_height),
             is_next_in_chain: false,
+            held_heights: BTreeSet::new(),
             state_sync_count: 0,
         }
     }
@@ -50,8 +52,9 @@ impl Follower {
         let (now, heights) =
             (Time { monotonic_ms, unix_ms: 0 }, (self.finalized_height, self.target_height));
         let mut requests = Vec::new();
-        let Self { catch_up, is_next_in_chain, peers, rng, .. } = self;
-        for action in catch_up.poll_actions(now, heights, *is_next_in_chain, peers, rng) {
+        let Self { catch_up, is_next_in_chain, held_heights, peers, rng, .. } = self;
+        let is_held = |height| held_heights.contains(&height);
+        for action in catch_up.poll_actions(now, heights, *is_next_in_chain, is_held, peers, rng) {
             match action {
                 CatchUpAction::RequestHistory { from, height } => requests.push((from, height)),
                 CatchUpAction::StartStateSync => self.state_sync_count += 1,
@@ -95,6 +98,25 @@ fn f4_large_lag_is_fetched_at_once_in_a_bounded_window() {
     let heights: Vec<_> = follower.poll_requests(0).iter().map(|(_, height)| height.0).collect();
     assert!((2..=MAX_UNFINALIZED_BATCHES).any(|count| heights.iter().copied().eq(1..=count)));
     assert_eq!((follower.poll_requests(1), follower.state_sync_count), (Vec::new(), 0));
+}
+
+#[test]
+fn f4_height_that_only_awaits_its_verification_is_not_fetched() {
+    let held_heights = [1, 2, 4].map(Height).into();
+    let mut follower = Follower { held_heights, ..Follower::new(0, 5) };
+    assert!(follower.poll_requests(0).iter().map(|(_, height)| height.0).eq([3, 5]));
+}
+
+#[test]
+fn f4_only_the_lowest_request_is_repeated_while_answers_arrive() {
+    let mut follower = Follower::new(0, 4);
+    let requests = follower.poll_requests(0);
+    assert!(follower.answer_request(requests[1], true));
+    for (interval_count, expected) in [(1, &[1][..]), (2, &[1, 3, 4])] {
+        let requests = follower.poll_requests(interval_count * RETRY_INTERVAL_MS);
+        let heights = BTreeSet::from_iter(requests.iter().map(|(_, height)| height.0));
+        assert_eq!(Vec::from_iter(heights), expected);
+    }
 }
 
 #[test]
