@@ -35,6 +35,14 @@ So validators put the grant's owner into the row of a permitted debit, and the a
 | Full tables, and 10 members renew a grant | 0.3 ms | 0.15 ms |
 | Full tables, and every member renews one | 1.8 ms | 5.3 ms |
 
+The other figures are from one machine whose 32 cores had a load average of 60 to 160, so they show only large differences.
+
+| Comparison | Method | Result |
+| --- | --- | --- |
+| A linked call with 399 delegated debits, against 400 plain transfers | Through a gateway to 4 validators, 100 alternating calls of each | Median 692 ms against 696 ms |
+| Plain transfers, after and before this change | `measure_batch`, the sum of its steps, medians of 20 alternating runs | 5.3 ms against 5.4 ms at 440 × 4, and 14.2 ms against 14.1 ms at 400 × 40 |
+| `bench --idle-grants 256`, against none | 7 validators at 1,000 transfers a second, 5 alternating runs | Median p99 1,366 ms against 1,317 ms. Runs ranged from 1,163 to 1,876 ms |
+
 ## Traps
 
 - `as_transfer()` returned `None` for every other operation, so 14 readers would have ignored a delegated debit. Exhaustive matches replaced it first.

@@ -21,7 +21,11 @@ const MEMBER_COUNT: u16 = 4;
 
 fn main() {
     write_seeds("csv", list_csv_files(), check_csv);
-    write_seeds("decoders", [list_peer_messages(), list_stored_values()].concat(), check_decoders);
+    write_seeds(
+        "decoders",
+        [list_peer_messages(), list_stored_values(), list_grant_values()].concat(),
+        check_decoders,
+    );
     write_seeds("batch-proofs", list_batch_proofs(), verify_batch_proof);
     write_seeds("range-proofs", list_range_proofs(), verify_range_proof);
 }
@@ -145,6 +149,34 @@ fn list_history_values(fixture: &str) -> Seeds {
         }
     }
     seeds
+}
+
+fn list_grant_values() -> Seeds {
+    let grants = [0, 1].map(|owner| {
+        let mut id = GrantId([0; 16]);
+        id.0[1] = owner;
+        let (account, grantee) = (AccountId(owner.into()), MemberIndex(2));
+        Grant { id, terms: GrantTerms { account, grantee, expiry_ms: 1, is_locked: owner == 0 } }
+    });
+    let table = GrantTable::from_grants(&grants).unwrap();
+    let condition = GrantCondition::Keys([grants[0].get_key()].into());
+    let filter = GrantFilter { condition, start: grants[0].get_key(), limit: 1 };
+    let debit = Operation::from_debit(Transfer::default(), Some(grants[0].id));
+    let creation = Operation::CreateGrant { terms: grants[0].terms, reference: 0 };
+    let operations = vec![creation, debit, Operation::EndGrant(grants[0].id)];
+    let key = RequestKey { member: MemberIndex(0), id: RequestId::default() };
+    let request = Request::new(key, 0, operations);
+    let mut batch = Batch::new(vec![SignedRequest { request, signature: Default::default() }]);
+    let verdicts = vec![
+        (0, Verdict::Granted(grants[0])),
+        (1, Verdict::Denied(Denial::NoGrant)),
+        (2, Verdict::Ended(grants[0])),
+    ];
+    batch
+        .set_grant_decisions(Some(GrantDecisions { suspended_owners: vec![key.member], verdicts }));
+    let [_, compact_batch] = list_compact_encodings(&batch, &[RowOutcome::Invalid; 3]);
+    let proof = table.prove_grants(&filter).1;
+    vec![encode(&table), encode(&filter), encode(&proof), encode(&batch.requests[0]), compact_batch]
 }
 
 fn list_lane_values(table: &LaneTable) -> [Vec<u8>; 2] {

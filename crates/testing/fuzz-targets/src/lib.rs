@@ -42,6 +42,9 @@ pub fn check_decoders(input: &[u8]) -> bool {
         decode_canonical::<Signed<AbsenceStatement>>,
         decode_canonical::<FinalizedBatch>,
         decode_canonical::<HistoryEntry>,
+        decode_canonical::<GrantTable>,
+        decode_canonical::<GrantFilter>,
+        decode_canonical::<GrantProof>,
         decode_compact_batch,
         // From files.
         decode_canonical::<GenesisDescriptor>,

@@ -1,8 +1,11 @@
 //! Seeded fuzzing of the HTTP API's bodies, paths and query strings.
 
-use silverbrook_api::{Problem, paths};
+use silverbrook_api::{GrantQuery, Problem, paths};
 use silverbrook_fuzz::{fuzz_decoder, generate_inputs};
-use silverbrook_types::{AccountId, MemberIndex, Operation, SignedRequest, encode};
+use silverbrook_types::{
+    AccountId, GrantCondition, GrantFilter, GrantKey, GrantTerms, MemberIndex, Operation,
+    SignedRequest, encode,
+};
 
 use crate::cluster::*;
 
@@ -49,4 +52,30 @@ fn fuzzed_path_or_query_causes_no_internal_error() {
         }
     }
     cluster.save(0, &cluster.sign_request(0, 2, vec![create_transfer(0, 1, 5)]));
+}
+
+#[test]
+fn fuzzed_grant_query_causes_no_internal_error() {
+    let cluster = Cluster::start(2);
+    let (account, grantee) = (AccountId(0), MemberIndex(1));
+    let expiry_ms = cluster.sign_request(0, 1, vec![Operation::OpenAccount]).request.expiry_ms;
+    let terms = GrantTerms { account, grantee, expiry_ms, is_locked: true };
+    let creation = cluster.sign_request(0, 1, vec![Operation::CreateGrant { terms, reference: 0 }]);
+    assert!(cluster.save(0, &creation).leaf.outcomes[0].get_grant_id().is_some());
+    let start = GrantKey { owner: MemberIndex(0), account };
+    let filter = GrantFilter { condition: GrantCondition::Keys([start].into()), start, limit: 1 };
+    let sample = encode(&GrantQuery { filter, accounts: Some(vec![account]) });
+    let post_query = |body| {
+        cluster
+            .http
+            .post(cluster.get_url(0, paths::GRANT_PROOF))
+            .body(body)
+            .send()
+            .unwrap()
+            .status()
+    };
+    for body in generate_inputs(&sample, 1000) {
+        assert!(!post_query(body.clone()).is_server_error(), "{body:?}");
+    }
+    assert!(post_query(sample).is_success());
 }
