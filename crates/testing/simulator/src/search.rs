@@ -11,6 +11,8 @@ use crate::{Report, Scenario, Violation, run_scenario};
 const GENERATION_SIZE: usize = 20;
 /// A generation consists of mutations of this many of the best strategies so far.
 const PARENT_COUNT: usize = 4;
+/// A search for the longest wait measures a stall up to this, instead of reporting a violation.
+const MAX_MEASURED_STALL_MS: u64 = 25_000;
 
 #[derive(Clone, Copy, Debug, clap::ValueEnum)]
 pub enum Objective {
@@ -72,7 +74,11 @@ impl Objective {
 
 fn run_trial(scenarios: &[Scenario], objective: Objective, parameters: Parameters) -> Trial {
     let values = scenarios.par_iter().map(|scenario| {
-        let result = run_scenario(&Scenario { collusion: parameters, ..scenario.clone() });
+        let mut scenario = Scenario { collusion: parameters, ..scenario.clone() };
+        if matches!(objective, Objective::Wait) {
+            scenario.max_stall_ms = scenario.max_stall_ms.max(MAX_MEASURED_STALL_MS);
+        }
+        let result = run_scenario(&scenario);
         let report = result.map_err(|violation| (scenario.seed, violation))?;
         Ok(objective.measure_report(&report).div_ceil(scenarios.len() as u64))
     });
