@@ -35,6 +35,12 @@ A faulty leader can imitate a slow quorum, so it can cause any backoff. The back
 Lasting lateness was excused by the largest recent batch, which the leader chooses. It is now excused by the load, and the search's worst strategy loses its term on 8 of 8 seeds.
 Four overloaded ledgers of 4 to 100 validators kept their honest leaders.
 
+## A voter that is behind
+
+With 25 batches a second, a starved validator was 40 heights behind when a third crashed. Its response delay was small, so honest leaders were replaced every 1.1 s until it had caught up.
+Counting the lag as response delay would let a leader raise its own timeouts fourfold by starving one voter. A separate claim lasts only while the voter gains on a certified height that stands still.
+It counts proofs and not finalized heights, because a leader could otherwise prolong it by releasing old certificates one at a time. With 100 validators, the one seed of three that had lost an honest leader now keeps it, and so do all of six.
+
 ## The colluders were too weak
 
 The default colluding leader delayed its probes, found its own link lossy, and resigned after about a second. Without that, with 100 validators, it kept its term on some seeds, and
@@ -48,6 +54,12 @@ the longest wait was 4.4 to 6.3 s. It delays each request by 550 ms, and a membe
 | **The same, growing only by a validator's own forwards** | 3.6, 3.3, 3.2, 3.4, and 5.8 and 3.1 on two more seeds | None on 6 |
 
 The 5.8 s are of heavy members beyond their fair share, whose validators the leader also cuts off. They are too few to replace it.
+
+## The search
+
+Each search tried 120 to 160 strategies on one seed, with 16 validators at a light load. None replaced an honest leader. With one faulty leader the longest wait was 4.3 s.
+With three it was 11.1 s: each fills its batches, takes 1.7 s to enter its term and then withholds proofs for 2 s. Without the allowance for size, the entry would cost 1 s.
+That was not adopted: on the test bed, stragglers have entered a term 1.6 s late, and gate G2 comes first.
 
 ## Smaller repairs
 

@@ -63,6 +63,8 @@ pub enum Message {
     HeartbeatRequest,
     /// The leader is waiting for a proof.
     Keepalive,
+    /// The sender cannot vote before it has caught up, and is making progress (rule L1).
+    CatchingUp,
     /// Periodic gossip, which repairs any lost certificate.
     Status {
         status: Box<PeerStatus>,
@@ -224,6 +226,7 @@ impl Message {
             Self::HeartbeatRequest => "heartbeat_request",
             Self::Change(_) => "change",
             Self::Keepalive => "keepalive",
+            Self::CatchingUp => "catching_up",
             Self::Status { .. } => "status",
             Self::RejoinQuery { .. } => "rejoin_query",
             Self::RejoinReply { .. } => "rejoin_reply",

@@ -6,12 +6,14 @@
 //! | `trial` | Slow votes, which may not be the leader's fault |
 //! | `request_clock` | For how long requests have been in no batch |
 //! | `own_health` | Whether this validator is the cause |
+//! | `catch_up_claims` | Whether a voter that is behind is |
 //! | `link_check` | Whether its own link is, when it leads |
 //!
 //! A complaint binds nobody and needs `1.5 f + 1` signers to take effect, so each rule only has to be
 //! rarely wrong, and to fire at most honest validators when the leader is at fault.
 
 mod allowance;
+mod catch_up_claims;
 mod link_check;
 mod own_health;
 mod progress;
@@ -25,6 +27,7 @@ use silverbrook_types::limits::MAX_CLOCK_DRIFT_MS;
 use silverbrook_types::{Height, Round, Time};
 
 use self::allowance::Allowances;
+pub use self::catch_up_claims::CatchUpClaims;
 use self::link_check::LinkCheck;
 pub use self::link_check::{LinkAction, ProbeResults};
 use self::own_health::OwnHealth;
@@ -72,6 +75,8 @@ pub enum ComplaintReason {
 pub struct Observation {
     /// False while this validator boots or lacks a quorum of links.
     pub can_observe: bool,
+    /// Whether every quorum needs a peer that is catching up.
+    pub is_quorum_behind: bool,
     pub is_leader_usable: bool,
     pub has_leader_resigned: bool,
     /// Whether a proposal awaits its quorum certificate.

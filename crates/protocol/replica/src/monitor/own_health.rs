@@ -12,7 +12,8 @@ const MIN_PAUSE_MS: u64 = 500;
 
 pub struct OwnHealth {
     checked_ms: u64,
-    /// The last times at which this validator could not observe the leader, and at which its probes were slow.
+    /// The last times at which this validator could not observe the leader, and at which its probes
+    /// were slow or the quorum was behind.
     restarted_ms: u64,
     congested_ms: u64,
     /// The oldest awaited write, and the time for which this process has run since it became that.
@@ -49,7 +50,9 @@ impl OwnHealth {
         let is_observing = observation.can_observe && elapsed_ms <= pause_ms;
         if !is_observing {
             self.restarted_ms = now.monotonic_ms;
-        } else if now.since(observation.timely_reply_ms) > pause_ms * 9 / 10 {
+        } else if observation.is_quorum_behind
+            || now.since(observation.timely_reply_ms) > pause_ms * 9 / 10
+        {
             // This is detected just before the leader's silence.
             self.congested_ms = now.monotonic_ms;
         }

@@ -3,7 +3,7 @@ use silverbrook_types::Round;
 use super::*;
 use crate::ComplaintReason::{self, *};
 use crate::Config;
-use crate::monitor::{LeaderMonitor, LinkAction, Observation, ProbeResults};
+use crate::monitor::{CatchUpClaims, LeaderMonitor, LinkAction, Observation, ProbeResults};
 
 struct Fixture {
     monitor: LeaderMonitor,
@@ -390,4 +390,19 @@ fn l6_disk_counts_as_blocked_after_one_long_write_but_not_after_a_pause_or_many_
     assert!(!is_blocked(&fixture));
     fixture.wait_for_complaint(|_| {});
     assert!(is_blocked(&fixture));
+}
+
+#[test]
+fn l1_validator_claims_to_catch_up_only_while_it_nears_a_certified_height_that_stands_still() {
+    let count_claims = |get_heights: fn(u64) -> (u64, u64)| {
+        let mut claims = CatchUpClaims::default();
+        let times_ms = (0..10_000).step_by(10).filter(|&time_ms| {
+            let (proved, certified) = get_heights(time_ms);
+            claims.poll_claim(create_time(time_ms), (Height(proved), Height(certified)), 1000)
+        });
+        times_ms.count()
+    };
+    assert_eq!(count_claims(|time_ms| ((time_ms / 100).min(30), 30)), 10);
+    assert_eq!(count_claims(|time_ms| (time_ms / 100, 30 + time_ms / 100)), 0);
+    assert_eq!(count_claims(|_| (5, 30)), 0);
 }

@@ -45,6 +45,26 @@ fn slow_voter_that_the_quorum_delay_omits_causes_at_most_two_trials() {
     check_seeds(4, create_scenario, |_, report| (1..=2).contains(&report.honest_replacement_count));
 }
 
+/// Two of seven validators crash as a third returns, which needs seconds for the heights that it has missed.
+#[test]
+fn voter_that_every_quorum_needs_replaces_no_leader_while_it_catches_up() {
+    const RETURN_MS: u64 = 30_000;
+    let create_scenario = |seed| {
+        let mut scenario = Scenario::new(seed, 7);
+        let leaders = scenario.list_leaders();
+        scenario.faults = vec![
+            (ONSET_MS, Fault::Crash(leaders[6])),
+            (RETURN_MS - 200, Fault::Restart(leaders[6])),
+            (RETURN_MS, Fault::Crash(leaders[5])),
+            (RETURN_MS, Fault::Crash(leaders[4])),
+        ];
+        (scenario.prover.proof_bytes, scenario.workload.end_ms) = (64, RETURN_MS + 2000);
+        scenario.proof_retention = 1000;
+        scenario
+    };
+    check_seeds(4, create_scenario, |_, report| report.term == 0 && report.max_stall_ms > 1200);
+}
+
 #[test]
 fn evidence_against_a_leader_that_sends_junk_proofs_replaces_it_within_a_second() {
     let create_scenario = |seed| {
@@ -90,6 +110,27 @@ fn worst_strategy_of_the_search_holds_no_request_beyond_the_bound_of_one_leader(
     };
     check_seeds(4, create_scenario, |_, report| {
         (report.term, report.honest_replacement_count) == (1, 0)
+            && report.get_longest_held_ms() <= MAX_HELD_MS
+    });
+}
+
+/// Each fills its batches, enters its term late, and withholds its proofs. A stall may exceed gate G1.
+#[test]
+fn worst_strategy_of_the_search_holds_no_request_beyond_the_bound_of_three_leaders() {
+    /// P8 allows three times `H`, which is 27 s at a light load.
+    const MAX_HELD_MS: u64 = 10_000;
+    let strategy = "request_delay_ms=850,entry_delay_ms=850,proposal_delay_ms=850,\
+                    certificate_delay_ms=850,stall_after_ms=2000,withholds_resignation=1,\
+                    withholds_answers=1,withholds_votes=1,own_filler_rate=40000";
+    let create_scenario = |seed| {
+        let mut scenario = (Scenario::new(seed, 16).with_adversaries(Kind::Colluding, ONSET_MS))
+            .with_faulty_leaders(3);
+        (scenario.collusion, scenario.max_stall_ms) = (strategy.parse().unwrap(), MAX_HELD_MS);
+        (scenario.prover.proof_bytes, scenario.workload.end_ms) = (64, 25_000);
+        scenario
+    };
+    check_seeds(4, create_scenario, |_, report| {
+        (report.term, report.honest_replacement_count) == (3, 0)
             && report.get_longest_held_ms() <= MAX_HELD_MS
     });
 }
