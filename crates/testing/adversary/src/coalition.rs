@@ -105,6 +105,12 @@ define_parameters! {
     omitted_voter_period: [2, 4],
     /// Under an honest leader they do not vote, and a collector among them sends invalid sums.
     sends_invalid_sums: [1],
+    /// Under an honest leader they do not vote, and a collector among them sends its sums and certificates this late.
+    sum_delay_ms: [100, 200, 300],
+    /// A collector among them repeats an old QC to an honest leader with each sum, as if it had formed one.
+    repeats_certificates: [1],
+    /// As a leader, it names one honest collector for all validators, and its successor in all other parts.
+    repeats_collectors: [1],
     /// Each tells this many honest validators per tick that it holds the proofs of all heights.
     false_proved_height_count: [1, 8],
     /// They all pull from one honest voter at a time, for this long each.

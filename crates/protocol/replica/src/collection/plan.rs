@@ -20,10 +20,16 @@ pub struct Part {
 }
 
 impl CollectorPlan {
+    /// A validator that is named twice would get each vote and sum twice, and charge their honest senders.
     pub fn is_well_formed(&self, committee: &Committee) -> bool {
+        let mut named = SignerSet::default();
         self.parts.len() <= MAX_PART_COUNT
             && self.parts.iter().all(|Part { members, collectors, .. }| {
-                members.decode(committee).is_ok()
+                let is_disjoint = named.count_common(members) == 0;
+                named.insert_all(members);
+                is_disjoint
+                    && members.decode(committee).is_ok()
+                    && collectors.is_sorted_by(|left, right| left < right)
                     && collectors.len() <= MAX_COLLECTORS_PER_PART
                     && collectors.iter().all(|&collector| members.contains(collector))
             })

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use silverbrook_types::{Height, Recipients, Round, SignerSet, ValidatorIndex};
 
-use super::{CollectorPlan, VoteSums};
+use super::{CollectorPlan, Part, VoteSums};
 
 /// A voter is unserved once this many more certificates came from other peers than from its collectors.
 const MAX_MISS_COUNT: u32 = 6;
@@ -85,15 +85,13 @@ impl VoteRouter {
 
     /// The validators whose votes this one sums.
     pub fn find_summed_members(&self) -> Option<&SignerSet> {
-        let part = self.plans.iter().find_map(|plan| plan.find_collected_part(self.own_index));
-        part.map(|part| &part.members)
+        self.find_summed_part(self.own_index).map(|part| &part.members)
     }
 
-    /// Whether `sender` collects a part that has all signers of `sums`. So it cannot displace the sums
-    /// of another part.
+    /// Whether `sender` is a recent collector, and its current part has all signers of `sums`. So it
+    /// cannot displace the sums of another part.
     pub fn admits_sums(&self, sender: ValidatorIndex, sums: &VoteSums) -> bool {
-        let mut parts = self.plans.iter().filter_map(|plan| plan.find_collected_part(sender));
-        parts.any(|part| sums.are_signed_within(&part.members))
+        self.find_summed_part(sender).is_some_and(|part| sums.are_signed_within(&part.members))
     }
 
     /// The leader and the other parts' collectors. They get this one's sums, and the certificates that it forms.
@@ -120,6 +118,12 @@ impl VoteRouter {
     pub fn record_rounds(&mut self, certified: Round, proposed: Option<Round>) -> bool {
         let rounds = (certified, proposed.unwrap_or(self.relayed_rounds.1));
         std::mem::replace(&mut self.relayed_rounds, rounds) != rounds
+    }
+
+    /// The current part of `validator`, if a recent plan has made it a collector.
+    fn find_summed_part(&self, validator: ValidatorIndex) -> Option<&Part> {
+        self.plans.iter().find_map(|plan| plan.find_collected_part(validator))?;
+        self.plans.front()?.find_part(validator)
     }
 
     fn list_own_collectors(&self, includes_leader: bool) -> Recipients {

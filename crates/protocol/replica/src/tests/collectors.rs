@@ -208,3 +208,35 @@ fn f5_sum_counts_only_from_a_collector_of_all_its_signers() {
         assert_eq!(create_router(1).admits_sums(ValidatorIndex(sender), &sums), expected);
     }
 }
+
+#[test]
+fn f5_sum_of_an_earlier_collector_must_lie_within_one_current_part() {
+    let committee = create_committee(8);
+    let certificate = certify_by_all(&committee, *committee.start_header());
+    let mut router = VoteRouter::new(ValidatorIndex(1), LEADER);
+    let create_part = |members, collector| Part {
+        members: create_set(members),
+        collectors: vec![ValidatorIndex(collector)],
+    };
+    router.set_plan(CollectorPlan { parts: vec![create_part(0..8, 7)] });
+    router.set_plan(CollectorPlan { parts: vec![create_part(0..4, 1), create_part(4..8, 5)] });
+    for (signers, expected) in [(4..8, true), (3..8, false), (0..4, false)] {
+        let sum = VoteSum { signers: create_set(signers), ..certificate.clone() };
+        let sums = VoteSums { ordering: Vec::new(), finality: vec![sum] };
+        assert_eq!(router.admits_sums(ValidatorIndex(7), &sums), expected);
+    }
+}
+
+#[test]
+fn f5_plan_names_each_member_and_each_collector_once() {
+    let is_well_formed = |parts: &[(std::ops::Range<u16>, &[u16])]| {
+        let parts = parts.iter().map(|(members, collectors)| Part {
+            members: create_set(members.clone()),
+            collectors: collectors.iter().copied().map(ValidatorIndex).collect(),
+        });
+        CollectorPlan { parts: parts.collect() }.is_well_formed(&create_committee(8))
+    };
+    assert!(is_well_formed(&[(0..4, &[1, 2]), (4..8, &[5])]));
+    assert!(!is_well_formed(&[(0..5, &[1, 2]), (4..8, &[5])]));
+    assert!(!is_well_formed(&[(0..4, &[1, 1]), (4..8, &[5])]));
+}

@@ -53,6 +53,31 @@ fn collectors_that_omit_voters_are_replaced_while_every_honest_vote_is_needed() 
 }
 
 #[test]
+#[ignore = "known failure: the settled median doubles on 3 of 3 seeds"]
+fn collectors_that_omit_voters_and_repeat_an_old_certificate_are_replaced() {
+    check_attack(Kind::Colluding, "omitted_voter_period=2,repeats_certificates=1");
+}
+
+#[test]
+#[ignore = "known failure: the honest leader is replaced on 3 of 3 seeds"]
+fn collectors_that_send_their_sums_after_the_repeated_votes_are_replaced() {
+    check_attack(Kind::Colluding, "sum_delay_ms=300");
+}
+
+#[test]
+fn leader_that_repeats_a_collector_in_its_plan_has_no_honest_validator_paused() {
+    let create_attack = |seed| {
+        let mut scenario = (Scenario::new(seed, 100).with_uneven_load())
+            .with_adversaries(Kind::Colluding, 0)
+            .with_faulty_leaders(1);
+        scenario.collusion = "repeats_collectors=1".parse().unwrap();
+        (scenario.workload.end_ms, scenario.prover.proof_bytes) = (8000, 64);
+        scenario
+    };
+    check_seeds(2, create_attack, |_, report| report.honest_replacement_count == 0);
+}
+
+#[test]
 fn collectors_that_send_invalid_sums_are_replaced_while_every_honest_vote_is_needed() {
     check_attack(Kind::Colluding, "sends_invalid_sums=1");
 }

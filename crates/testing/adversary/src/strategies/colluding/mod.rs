@@ -10,8 +10,8 @@ mod requester;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use silverbrook_consensus::ConsensusMessage;
-use silverbrook_replica::{Message, Output, Profile};
+use silverbrook_consensus::{Certificates, ConsensusMessage};
+use silverbrook_replica::{CollectorPlan, Message, Output, Part, Profile};
 use silverbrook_types::limits::RETRY_INTERVAL_MS;
 use silverbrook_types::{
     BatchProof, Complaint, Digest, Height, SignedRequest, Throttle, Time, Transition,
@@ -44,6 +44,7 @@ pub struct Colluding {
     frozen_unix_ms: Option<u64>,
     /// The last complaint that each peer sent to this validator.
     complaints: BTreeMap<ValidatorIndex, Vote<Complaint>>,
+    old_certificates: Option<Certificates>,
 }
 
 impl Colluding {
@@ -62,6 +63,7 @@ impl Colluding {
             is_draining: false,
             frozen_unix_ms: None,
             complaints: BTreeMap::new(),
+            old_certificates: None,
             coalition,
             proof_count: 0,
             mismatched_height: Height(0),
@@ -72,6 +74,19 @@ impl Colluding {
 
     fn is_leader_honest(&self, attacker: &Attacker) -> bool {
         !self.coalition.validators.contains(attacker.status.leader)
+    }
+
+    /// One honest validator collects all votes, and all other collectors are copies of the next leader.
+    fn create_repeating_plan(&self, attacker: &Attacker) -> CollectorPlan {
+        let term = attacker.status.term.next();
+        let successor = self.leader_order[term.0 as usize % self.leader_order.len()];
+        let validators = self.leader_order.iter().copied();
+        let is_honest = |&index: &_| index != successor && !self.coalition.validators.contains(index);
+        let collectors = validators.clone().filter(is_honest).take(1).collect();
+        let mut parts = vec![Part { members: validators.collect(), collectors }];
+        let members = [successor].into_iter().collect();
+        parts.resize(24, Part { members, collectors: vec![successor; 3] });
+        CollectorPlan { parts }
     }
 
     fn send_mismatched_proof(&mut self, attacker: &mut Attacker) {
@@ -187,6 +202,32 @@ impl Strategy for Colluding {
             sums.ordering.iter_mut().for_each(|sum| sum.signature = signature);
             sums.finality.iter_mut().for_each(|sum| sum.signature = signature);
         }
+        match &mut message {
+            Message::Status { status, .. } if self.old_certificates.is_none() => {
+                self.old_certificates = Some(status.certificates.clone())
+            }
+            Message::VoteSums(_) if is_leader_honest && parameters.repeats_certificates > 0 => {
+                if let Some(certificates) = self.old_certificates.clone() {
+                    let sync = Message::Consensus(ConsensusMessage::Sync(certificates));
+                    attacker.send(vec![attacker.status.leader], sync);
+                }
+            }
+            Message::Collectors(plan) if parameters.repeats_collectors > 0 => {
+                *plan = self.create_repeating_plan(attacker)
+            }
+            _ => {}
+        }
+        if is_leader_honest
+            && parameters.sum_delay_ms > 0
+            && matches!(
+                message,
+                Message::VoteSums(_)
+                    | Message::FinalityCertificate(_)
+                    | Message::Consensus(ConsensusMessage::Sync(_))
+            )
+        {
+            return attacker.send_after(parameters.sum_delay_ms, to, message);
+        }
         let is_withheld = match &message {
             Message::Consensus(ConsensusMessage::Complaint { .. }) if !is_leader_honest => return,
             Message::Consensus(ConsensusMessage::Resignation(_))
@@ -232,6 +273,7 @@ impl Strategy for Colluding {
                     && parameters.withholds_votes
                         + parameters.omitted_voter_period
                         + parameters.sends_invalid_sums
+                        + parameters.sum_delay_ms
                         > 0
             }
         };
