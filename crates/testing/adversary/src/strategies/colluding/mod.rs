@@ -81,7 +81,8 @@ impl Colluding {
         let term = attacker.status.term.next();
         let successor = self.leader_order[term.0 as usize % self.leader_order.len()];
         let validators = self.leader_order.iter().copied();
-        let is_honest = |&index: &_| index != successor && !self.coalition.validators.contains(index);
+        let is_honest =
+            |&index: &_| index != successor && !self.coalition.validators.contains(index);
         let collectors = validators.clone().filter(is_honest).take(1).collect();
         let mut parts = vec![Part { members: validators.collect(), collectors }];
         let members = [successor].into_iter().collect();
