@@ -1,6 +1,6 @@
 //! Verified reads of grants, each with its account at the same height.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,7 +9,7 @@ use silverbrook_api::{
     Problem, ProvedGrants, paths,
 };
 use silverbrook_state::AccountProof;
-use silverbrook_types::limits::MAX_PAGE_ENTRIES;
+use silverbrook_types::limits::{MAX_MEMBER_GRANTS, MAX_PAGE_ENTRIES};
 use silverbrook_types::{
     Account, AccountId, FinalityHeader, Grant, GrantCondition, GrantFilter, GrantId, GrantKey,
     GrantTerms, Height, MemberIndex, encode,
@@ -17,7 +17,7 @@ use silverbrook_types::{
 
 use crate::certificates::SharedCertificate;
 use crate::failover::{MIN_HEDGE_DELAY, Schedule};
-use crate::{Client, ClientError, ProofError, VerifiedAccount, get_unix_time_ms};
+use crate::{Client, ClientError, ProofError, Rfc3339Time, VerifiedAccount};
 
 /// The answer to a [`GrantQuery`].
 pub(crate) struct VerifiedGrants {
@@ -28,6 +28,12 @@ pub(crate) struct VerifiedGrants {
 }
 
 impl Client {
+    /// The `expiry_ms` of a grant that ends at `expires_at`. After a repair of the ledger's time, timestamps are
+    /// ahead of Unix time.
+    pub fn convert_grant_expiry(&self, expires_at: Rfc3339Time) -> u64 {
+        self.epochs().get_clock().to_timestamp_ms(expires_at.to_unix_ms())
+    }
+
     /// Returns `None` unless the grant is live, at a finalized height of at least `min_height`.
     pub async fn get_grant(
         &self,
@@ -65,6 +71,25 @@ impl Client {
         let records = read.iterate_records(self);
         let grants = records.filter(|record| record.is_visible_to(member)).collect();
         Ok(GrantPage { height: read.header.height, grants, next_cursor })
+    }
+
+    /// The accounts that `owner` cannot debit, at the height of `header` or a later one.
+    pub async fn list_locked_accounts(
+        &self,
+        owner: MemberIndex,
+        header: &FinalityHeader,
+        timeout: Duration,
+    ) -> Result<HashSet<AccountId>, ClientError> {
+        // Validators of earlier releases lack the route.
+        if header.grant_root.is_none() {
+            return Ok(HashSet::new());
+        }
+        let (condition, start) = (GrantCondition::Owner(owner), GrantKey::default());
+        let filter = GrantFilter { condition, start, limit: MAX_MEMBER_GRANTS };
+        let query = GrantQuery { filter, accounts: Some(Vec::new()) };
+        let read = self.read_grants(query, header.height, timeout).await?;
+        let locks = read.iterate_live_grants(self).filter(|grant| grant.terms.is_locked);
+        Ok(locks.map(|grant| grant.terms.account).collect())
     }
 
     /// Fails if a grant of `owner` with `terms` would debit nothing. The ledger accepts a grant on any
@@ -115,8 +140,7 @@ impl Client {
 
     /// The least timestamp that a batch after `header` has if it is ordered now.
     pub(crate) fn estimate_next_timestamp_ms(&self, header: &FinalityHeader) -> u64 {
-        let now_ms = self.epochs().get_clock().to_timestamp_ms(get_unix_time_ms());
-        now_ms.max(header.timestamp_ms.saturating_add(1))
+        self.get_timestamp_ms().max(header.timestamp_ms.saturating_add(1))
     }
 }
 
@@ -138,10 +162,15 @@ impl VerifiedGrants {
     }
 
     /// The table of an idle ledger keeps the grants that have expired since its last batch.
-    fn iterate_records(&self, client: &Client) -> impl Iterator<Item = GrantRecord> {
+    fn iterate_live_grants(&self, client: &Client) -> impl Iterator<Item = Grant> {
         let timestamp_ms = client.estimate_next_timestamp_ms(&self.header);
-        let live = self.grants.iter().filter(move |grant| grant.terms.expiry_ms > timestamp_ms);
-        live.map(|&grant| {
+        self.grants.iter().copied().filter(move |grant| grant.terms.expiry_ms > timestamp_ms)
+    }
+
+    fn iterate_records(&self, client: &Client) -> impl Iterator<Item = GrantRecord> {
+        let clock = client.epochs().get_clock();
+        self.iterate_live_grants(client).map(move |mut grant| {
+            grant.terms.expiry_ms = clock.to_unix_ms(grant.terms.expiry_ms);
             let account = self.accounts.get(&grant.terms.account);
             let owned = account.filter(|account| account.owner == grant.id.get_owner());
             let balance = owned.map(|account| account.balance);

@@ -11,7 +11,7 @@ use silverbrook_api::{
     DEFAULT_PAGE_ENTRIES, ErrorCode, GrantCursor, GrantPage, GrantRecord, GrantRole, Problem,
     WaitQuery, convert_wait,
 };
-use silverbrook_client::{Rfc3339Time, get_unix_time_ms};
+use silverbrook_client::Rfc3339Time;
 use silverbrook_types::{
     AccountId, Call, GrantId, GrantTerms, Height, MemberIndex, Operation, Reference,
 };
@@ -82,7 +82,8 @@ pub async fn create_grant(
     let Json(body) =
         body.map_err(|rejection| Problem::new(ErrorCode::Malformed, rejection.body_text()))?;
     let GrantBody { account, grantee, expires_at, is_locked, .. } = body;
-    let terms = GrantTerms { account, grantee, expiry_ms: expires_at.to_unix_ms(), is_locked };
+    let expiry_ms = gateway.client.convert_grant_expiry(expires_at);
+    let terms = GrantTerms { account, grantee, expiry_ms, is_locked };
     let mut call = Call::default();
     let reference = body.reference.clone().unwrap_or_default();
     call.push_operation(Operation::CreateGrant { terms, reference: 0 }, reference);
@@ -162,7 +163,7 @@ pub async fn get_grant(
 
 /// Fails if `call` creates a grant whose expiry no batch would accept now. An earlier attempt may be saved.
 pub fn check_expiries(gateway: &GatewayState, call: &Call) -> Result<(), Problem> {
-    let get_now_ms = || gateway.client.epochs().get_clock().to_timestamp_ms(get_unix_time_ms());
+    let get_now_ms = || gateway.client.get_timestamp_ms();
     let is_invalid = |operation: &Operation| matches!(operation, Operation::CreateGrant { terms, .. } if !terms.has_valid_expiry(get_now_ms()));
     if call.operations.iter().any(is_invalid) {
         let detail =

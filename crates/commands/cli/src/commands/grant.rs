@@ -161,11 +161,11 @@ impl TermArguments {
         account: AccountId,
         grantee: MemberIndex,
     ) -> anyhow::Result<()> {
-        let (expiry_ms, is_locked) = (self.expires_at.to_unix_ms(), self.lock);
-        let terms = GrantTerms { account, grantee, expiry_ms, is_locked };
+        session.refresh_epochs();
+        let expiry_ms = session.client.convert_grant_expiry(self.expires_at);
+        let terms = GrantTerms { account, grantee, expiry_ms, is_locked: self.lock };
         let mut call = Call::default();
         call.push_operation(Operation::CreateGrant { terms, reference: 0 }, self.reference.clone());
-        session.refresh_epochs();
         signer.check_rules(&call).with_input_context("cannot sign")?;
         match session
             .client

@@ -152,6 +152,31 @@ fn members_pay_and_read_with_correct_clocks_after_the_ledger_ran_ahead() {
 
 #[test]
 #[ignore = "needs the Debian package libfaketime"]
+fn lock_lasts_until_its_expiry_after_the_ledger_ran_ahead() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let _ledger = start_repaired_ledger(&workspace, workspace.start_devnet("--accounts 8"), "+1d");
+    let (_gateway, caller) = start_gateway(&workspace, CREATE);
+    caller.wait_until_ready();
+    let expires_at = Timestamp::now() + SignedDuration::from_hours(1);
+    let body = json!({ "account": 0, "grantee": 1, "expires_at": expires_at, "is_locked": true });
+    let saved = caller.post_json("/v1/grants", "lock", &body);
+    assert_eq!(saved["results"][0]["status"], "applied", "{saved}");
+    let terms = format!("--account 4 --grantee 1 --lock --expires-at {expires_at}");
+    workspace.expect_json(0, &format!("grant create {CLUSTER} {terms}"));
+
+    let page = caller.get_json("/v1/grants?role=owner");
+    for (index, account) in [0, 4].into_iter().enumerate() {
+        let actual: Timestamp =
+            page["grants"][index]["expires_at"].as_str().unwrap().parse().unwrap();
+        // Until the clocks have caught up, a timestamp lasts 2 ms.
+        assert!(expires_at.duration_since(actual).abs() < SignedDuration::from_millis(2), "{page}");
+        let debit = format!("transfer {CLUSTER} --from {account} --to 1 --amount 7");
+        assert_eq!(workspace.expect_json(1, &debit)["status"], "account_locked");
+    }
+}
+
+#[test]
+#[ignore = "needs the Debian package libfaketime"]
 fn nothing_is_paid_twice_while_the_clocks_pass_the_skewed_period() {
     let (_machine, workspace) = (lock_machine(), Workspace::new());
     let ledger = start_repaired_ledger(&workspace, workspace.start_devnet("--accounts 8"), "+30");
