@@ -82,12 +82,14 @@ async fn command_that_is_saved_after_a_concurrent_program_reports_it() {
 
 #[tokio::test(start_paused = true)]
 async fn pruned_payment_stops_a_run_on_a_new_host() {
-    for (is_program, bug, expected) in [
+    let cases = [
         (false, None, Err("--ignore-pruned-keys")),
         (true, None, Err("--ignore-pruned-keys")),
         (true, Some(PlantedBug::IgnoresFeedPruning), Ok(1)),
-    ] {
-        let host = Host::connect(&MockLedger::new(0, bug));
+    ];
+    // With an odd seed, the member's own validator is down. Otherwise it is wiped.
+    for (seed, (is_program, bug, expected)) in itertools::iproduct!([0, 1], cases) {
+        let host = Host::connect(&MockLedger::new(seed, bug));
         match is_program {
             true => host.ledger.execute_keyless_call(create_call(0, 3, 5, "INV-9")),
             false => host.expect_rows("jan", "0,3,5,INV-9", Ok(1)).await,
