@@ -11,11 +11,11 @@ use silverbrook_client::{
 };
 use silverbrook_types::limits::MAX_PAGE_ENTRIES;
 use silverbrook_types::{
-    Account, AccountId, Call, FeedTransfer, Height, KeyedRequest, Lane, LaneLink, LaneStart,
-    MemberIndex, Outcome, RequestId, RequestKey, SignedRequest, Transfer,
+    AccountId, Call, FeedTransfer, Height, KeyedRequest, Lane, LaneLink, LaneStart, MemberIndex,
+    Outcome, RequestId, RequestKey, SignedRequest, Transfer,
 };
 
-use crate::{Ledger, LedgerTime, Page};
+use crate::{AccountRead, Ledger, LedgerTime, Page};
 
 /// Up to this many accounts are read one by one instead of with the whole table.
 const MAX_SINGLE_READS: usize = 256;
@@ -146,8 +146,8 @@ impl Ledger for ClientLedger {
         self.client.find_payments(self.member(), search, SEARCH_TIMEOUT.min(self.timeout)).await
     }
 
-    async fn read_accounts(&self, ids: &[AccountId]) -> Result<Vec<Option<Account>>, ClientError> {
-        read_accounts(&self.client, ids, Height(0), self.timeout).await
+    async fn read_accounts(&self, ids: &[AccountId]) -> Result<AccountRead, ClientError> {
+        read_accounts(&self.client, self.member(), ids, Height(0), self.timeout).await
     }
 
     fn sign_calls(
@@ -170,19 +170,29 @@ impl Ledger for ClientLedger {
     }
 }
 
-/// Reads at heights of at least `min_height`. Returns `None` for an account that does not exist.
+/// Reads at heights of at least `min_height`.
 pub(crate) async fn read_accounts(
     client: &Client,
+    member: MemberIndex,
     ids: &[AccountId],
     min_height: Height,
     timeout: Duration,
-) -> Result<Vec<Option<Account>>, ClientError> {
-    if ids.len() <= MAX_SINGLE_READS {
-        let reads = try_join_all(ids.iter().map(|&id| client.get_account(id, min_height, timeout)));
-        return Ok(reads.await?.iter().map(|read| read.account()).collect());
-    }
-    let table = client.get_all_accounts(min_height, timeout).await?;
-    Ok(ids.iter().map(|id| table.accounts().get(id.0 as usize).copied()).collect())
+) -> Result<AccountRead, ClientError> {
+    let (accounts, header) = if ids.len() <= MAX_SINGLE_READS {
+        let reads = ids.iter().map(|&id| client.get_account(id, min_height, timeout));
+        let reads = try_join_all(reads).await?;
+        let header = reads.iter().map(|read| *read.header()).max_by_key(|header| header.height);
+        (reads.iter().map(|read| read.account()).collect(), header)
+    } else {
+        let table = client.get_all_accounts(min_height, timeout).await?;
+        let accounts = ids.iter().map(|id| table.accounts().get(id.0 as usize).copied());
+        (accounts.collect(), Some(*table.header()))
+    };
+    let locked_ids = match header {
+        Some(header) => client.list_locked_accounts(member, &header, timeout).await?,
+        None => Default::default(),
+    };
+    Ok(AccountRead { accounts, locked_ids })
 }
 
 /// Skips the links that more validators than may be faulty have pruned. The page proves which.

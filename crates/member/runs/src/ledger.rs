@@ -1,5 +1,6 @@
 //! What this crate needs from a ledger, for one member.
 
+use std::collections::HashSet;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -28,6 +29,14 @@ pub struct Page<T> {
     pub is_caught_up: bool,
     /// Release 1 ordered the heights below this one, and recorded no runs.
     pub first_lane_height: Height,
+}
+
+/// What decides the outcomes of the member's transfers.
+pub struct AccountRead {
+    /// For each requested id. `None` if the account does not exist.
+    pub accounts: Vec<Option<Account>>,
+    /// Every account that a grant of the member locks.
+    pub locked_ids: HashSet<AccountId>,
 }
 
 /// A page of the lane `rows`, with the checked payments of the lane `keys` in its heights.
@@ -129,8 +138,7 @@ pub trait Ledger {
     /// Asks the member's own validator, which is trusted for this.
     async fn find_payments(&self, search: &PaymentSearch) -> Result<PaymentMatches, ClientError>;
 
-    /// Returns `None` for an account that does not exist.
-    async fn read_accounts(&self, ids: &[AccountId]) -> Result<Vec<Option<Account>>, ClientError>;
+    async fn read_accounts(&self, ids: &[AccountId]) -> Result<AccountRead, ClientError>;
 
     /// Signs a request. Its id is the successor of `previous_id`, if that is given.
     fn sign_calls(

@@ -47,7 +47,7 @@ pub use error::RunError;
 pub use file::{ControlTotals, PaymentFile, PaymentRow, explain_rejection};
 pub use index::{Index, get_index_directory};
 pub use keyed_file::{FileCheck, check_keyed_file};
-pub use ledger::{Ledger, LedgerTime, Page};
+pub use ledger::{AccountRead, Ledger, LedgerTime, Page};
 pub use name::RunName;
 pub use output::{
     POSSIBLE_DUPLICATE, REJECTED_COLUMNS, RowReport, WOULD_APPLY, list_report_columns,

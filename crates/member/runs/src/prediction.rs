@@ -1,6 +1,6 @@
-//! Predicts a file's outcomes from the current balances.
+//! Predicts a file's outcomes from the current balances and locks.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::error::Error;
 use std::time::Duration;
 
@@ -10,13 +10,14 @@ use silverbrook_executor::compute_outcomes;
 use silverbrook_state::State;
 use silverbrook_types::limits::{MAX_BATCH_OPERATIONS, MAX_MEMBERS, MAX_REQUEST_OPERATIONS};
 use silverbrook_types::{
-    Account, AccountId, Height, MemberIndex, MemberOperation, Outcome, RowOperation, Transfer,
+    Account, AccountId, Amount, Denial, Height, MemberIndex, MemberOperation, Outcome,
+    RowOperation, Transfer,
 };
 
 use crate::client_ledger::read_accounts;
 use crate::error::Result;
 use crate::payment::Payment;
-use crate::{Ledger, PaymentFile, RunError};
+use crate::{AccountRead, Ledger, PaymentFile, RunError};
 
 pub(crate) struct Prediction {
     /// For each row of the file, when the unpaid ones execute in order.
@@ -60,8 +61,9 @@ pub async fn predict_file(
 ) -> Result<Vec<Outcome>> {
     let transfers = file.rows.iter().map(|row| row.transfer).collect_vec();
     let ids = payees.list_missing_ids(&transfers);
-    let accounts = read_accounts(client, &ids, min_height, timeout).await?;
-    execute_transfers(payees.merge_accounts(&ids, accounts), member, &transfers)
+    let AccountRead { accounts, locked_ids } =
+        read_accounts(client, member, &ids, min_height, timeout).await?;
+    execute_transfers(payees.merge_accounts(&ids, accounts), &locked_ids, member, &transfers)
         .map_err(|error| RunError::Prediction(error.to_string()))
 }
 
@@ -74,9 +76,10 @@ pub(crate) async fn predict_outcomes(
     let row_indices = unpaid.iter().flat_map(|payment| payment.rows.clone());
     let transfers = row_indices.clone().map(|index| file.rows[index].transfer).collect_vec();
     let ids = payees.list_missing_ids(&transfers);
-    let accounts = payees.merge_accounts(&ids, ledger.read_accounts(&ids).await?);
+    let AccountRead { accounts, locked_ids } = ledger.read_accounts(&ids).await?;
+    let accounts = payees.merge_accounts(&ids, accounts);
     let is_order_independent = are_debits_covered(&accounts, &transfers);
-    let predicted = execute_transfers(accounts, ledger.member(), &transfers)
+    let predicted = execute_transfers(accounts, &locked_ids, ledger.member(), &transfers)
         .map_err(|error| RunError::Prediction(error.to_string()))?;
     let mut outcomes = vec![Outcome::Applied; file.rows.len()];
     row_indices.zip(predicted).for_each(|(index, outcome)| outcomes[index] = outcome);
@@ -86,6 +89,7 @@ pub(crate) async fn predict_outcomes(
 /// Executes on a state of only these accounts, renumbered so that the unknown ones come last.
 fn execute_transfers(
     mut accounts: Accounts,
+    locked_ids: &HashSet<AccountId>,
     member: MemberIndex,
     transfers: &[Transfer],
 ) -> Result<Vec<Outcome>, Box<dyn Error>> {
@@ -95,9 +99,14 @@ fn execute_transfers(
     let existing = accounts.iter().filter_map(|(_, account)| *account).collect();
     let mut state = State::new(existing, vec![0; MAX_MEMBERS])?;
     let (mut outcomes, mut batch) = (Vec::new(), Vec::new());
+    let is_denied = |&Transfer { from, to, amount, .. }: &Transfer| {
+        locked_ids.contains(&from) && amount != Amount(0) && from != to
+    };
     for &transfer in transfers {
         let (from, to) = (new_ids[&transfer.from], new_ids[&transfer.to]);
-        let operation = RowOperation::Transfer(Transfer { from, to, ..transfer });
+        // As in a batch, a denied row has the amount 0, so that it fails its group.
+        let amount = if is_denied(&transfer) { Amount(0) } else { transfer.amount };
+        let operation = RowOperation::Transfer(Transfer { from, to, amount, ..transfer });
         batch.push(MemberOperation { member, operation });
         let is_full = batch.len() + MAX_REQUEST_OPERATIONS > MAX_BATCH_OPERATIONS;
         if (is_full && !transfer.linked) || outcomes.len() + batch.len() == transfers.len() {
@@ -105,6 +114,11 @@ fn execute_transfers(
             state.apply_outcomes(&batch, &batch_outcomes)?;
             outcomes.extend(batch_outcomes.into_iter().map(Outcome::from));
             batch.clear();
+        }
+    }
+    for (outcome, transfer) in outcomes.iter_mut().zip(transfers) {
+        if *outcome == Outcome::Invalid && is_denied(transfer) {
+            *outcome = Outcome::Denied(Denial::AccountLocked);
         }
     }
     Ok(outcomes)
@@ -122,8 +136,6 @@ fn are_debits_covered(accounts: &Accounts, transfers: &[Transfer]) -> bool {
 
 #[cfg(test)]
 mod tests {
-    use silverbrook_types::Amount;
-
     use super::*;
 
     #[test]

@@ -15,7 +15,7 @@ use silverbrook_api::{
 use silverbrook_client::{ClientError, DEFAULT_EXPIRY, EpochId};
 use silverbrook_executor::compute_outcomes;
 use silverbrook_mempool::KeyWindow;
-use silverbrook_runs::{Ledger, LedgerTime, Page, SavedCall};
+use silverbrook_runs::{AccountRead, Ledger, LedgerTime, Page, SavedCall};
 use silverbrook_state::State;
 use silverbrook_submitter::CallGuard;
 use silverbrook_types::*;
@@ -337,11 +337,12 @@ impl Ledger for MockLedger {
         Ok(PaymentMatches { height: state.get_height(), gap, matches })
     }
 
-    async fn read_accounts(&self, ids: &[AccountId]) -> Result<Vec<Option<Account>>, ClientError> {
+    async fn read_accounts(&self, ids: &[AccountId]) -> Result<AccountRead, ClientError> {
         self.delay_response().await;
         let mut state = self.state.borrow_mut();
         state.account_read_count += ids.len();
-        Ok(ids.iter().map(|id| state.accounts.accounts().get(id.0 as usize).copied()).collect())
+        let accounts = ids.iter().map(|id| state.accounts.accounts().get(id.0 as usize).copied());
+        Ok(AccountRead { accounts: accounts.collect(), locked_ids: Default::default() })
     }
 
     fn sign_calls(
