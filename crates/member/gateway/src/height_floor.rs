@@ -19,6 +19,7 @@ use utoipa::openapi::{OpenApi, RefOr};
 
 use crate::RETRY_AFTER_MS;
 use crate::reads::{MIN_READ_TIMEOUT, describe_client_error};
+use crate::settlement::DRY_RUN_PATH;
 use crate::state::Gateway;
 
 const HEIGHT_STORE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -59,7 +60,7 @@ pub async fn apply_min_height(
     mut request: Request,
     next: Next,
 ) -> Result<Response, Problem> {
-    if request.method().is_safe() {
+    if is_read(&request) {
         let floor = axum::extract::Query::<HeightFloor>::try_from_uri(request.uri())?.0;
         if let Some(min_height) = floor.min_height {
             let timeout = convert_wait(floor.wait_ms).max(MIN_READ_TIMEOUT);
@@ -80,7 +81,7 @@ pub async fn publish_height(
     request: Request,
     next: Next,
 ) -> Response {
-    let is_read = request.method().is_safe();
+    let is_read = is_read(&request);
     let mut response = next.run(request).await;
     let height = gateway.client.get_verified_height();
     let store = gateway.submitter.record_height(height);
@@ -105,8 +106,8 @@ pub fn describe_heights(document: &mut OpenApi) {
         .schema(Some(<u64 as utoipa::PartialSchema>::schema()))
         .description(Some("At least the height of the result. Pass the highest as `min_height`."))
         .build();
-    for item in document.paths.paths.values_mut() {
-        if let Some(read) = &mut item.get {
+    for (path, item) in &mut document.paths.paths {
+        if let Some(read) = if path == DRY_RUN_PATH { &mut item.post } else { &mut item.get } {
             let parameters = HeightFloor::into_params(|| Some(ParameterIn::Query));
             read.parameters.get_or_insert_default().extend(parameters.into_iter().map(Into::into));
         }
@@ -118,6 +119,10 @@ pub fn describe_heights(document: &mut OpenApi) {
             }
         }
     }
+}
+
+fn is_read(request: &Request) -> bool {
+    request.method().is_safe() || request.uri().path() == DRY_RUN_PATH
 }
 
 /// The other parameters keep their bytes, so that the route validates what the caller sent.

@@ -19,6 +19,8 @@ use crate::state::Gateway;
 use crate::tokens::Token;
 use crate::{GatewayError, RETRY_AFTER_MS};
 
+pub const DRY_RUN_PATH: &str = "/v1/transfers/dry-run";
+
 /// Nothing was submitted, and a later batch may give other results.
 #[derive(Serialize, ToSchema)]
 pub struct DryRun {
@@ -48,12 +50,14 @@ pub struct ZeroLegs(Vec<(usize, usize)>);
 
 /// Predict transfers, and name every one that would fail
 ///
-/// It takes the body of `/v1/transfers`, needs no idempotency key, and changes nothing.
-#[utoipa::path(post, path = "/v1/transfers/dry-run", params(WaitQuery), request_body = TransferList,
+/// It takes the body of `/v1/transfers`, needs no idempotency key, and changes nothing. It checks neither
+/// `deadline` nor the token's limits on amounts.
+#[utoipa::path(post, path = DRY_RUN_PATH, params(WaitQuery), request_body = TransferList,
     responses((status = OK, description = "The prediction", body = DryRun), ProblemResponse))]
 pub async fn predict_transfers(
     State(gateway): State<Gateway>,
     Extension(token): Extension<Arc<Token>>,
+    Extension(floor): Extension<HeightFloor>,
     Query(query): Query<WaitQuery>,
     body: Result<Json<TransferList>, JsonRejection>,
 ) -> Result<Json<DryRun>, Problem> {
@@ -63,7 +67,7 @@ pub async fn predict_transfers(
     let call = Call::from(list);
     token.check_debits(&call.operations)?;
     gateway.submitter.check_rules(&call).map_err(GatewayError::from)?;
-    HeightFloor::default().confirm_latest_height(&gateway).await?;
+    floor.confirm_latest_height(&gateway).await?;
     let timeout = convert_wait(query.wait_ms).max(MIN_READ_TIMEOUT);
     let permit = tokio::time::timeout(timeout, gateway.dry_run_permits.acquire(token.owner)).await;
     let _permit = permit.map_err(|_| {

@@ -21,6 +21,7 @@ use utoipa::ToSchema;
 use crate::GatewayError;
 use crate::compatibility::KnownTokens;
 use crate::reads::READ_TIMEOUT;
+use crate::settlement::DRY_RUN_PATH;
 use crate::state::Gateway;
 use crate::token_file::{
     NamedPermissions, Permissions, ReplacedToken, TokenFile, Violation, compute_token_digest,
@@ -294,7 +295,7 @@ impl Token {
     /// key that its name has paid, so [`Self::check_call`] decides on a submission.
     pub fn check_route(&self, method: &Method, path: &str) -> Result<(), Problem> {
         let is_submission =
-            matches!(path, "/v1/transfers" | "/v1/transfers/dry-run" | "/v1/runs" | "/v1/accounts");
+            matches!(path, "/v1/transfers" | DRY_RUN_PATH | "/v1/runs" | "/v1/accounts");
         // Each route of grants checks the token's accounts.
         if method == Method::POST && is_submission || path.starts_with("/v1/grants") {
             return Ok(());
