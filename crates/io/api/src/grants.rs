@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use silverbrook_types::limits::MAX_REQUEST_OPERATIONS;
 use silverbrook_types::{
     AccountId, Amount, Grant, GrantEvent, GrantFilter, GrantId, GrantKey, GrantProof, GrantTerms,
-    Height, MemberIndex,
+    Height, MemberIndex, Reference,
 };
 use utoipa::ToSchema;
 
@@ -93,6 +93,19 @@ pub struct GrantFields {
     pub is_locked: bool,
 }
 
+/// Every field of an operation that creates a grant, also if it was denied.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct TermFields {
+    #[schema(value_type = u32, format = Int64)]
+    pub account: AccountId,
+    #[schema(value_type = u16)]
+    pub grantee: MemberIndex,
+    pub expiry_ms: u64,
+    pub is_locked: bool,
+    /// `0` if it has none.
+    pub reference: String,
+}
+
 /// It does not show that the owner owns the account. Read the grant for that, and for its balance.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct GrantChange {
@@ -114,6 +127,13 @@ impl GrantRecord {
     /// Whether `member` is the owner, or the grantee of a grant that can debit its account.
     pub fn is_visible_to(&self, member: MemberIndex) -> bool {
         member == self.grant.owner || member == self.grant.grantee && self.balance.is_some()
+    }
+}
+
+impl TermFields {
+    pub fn new(terms: GrantTerms, reference: &Reference) -> Self {
+        let GrantTerms { account, grantee, expiry_ms, is_locked } = terms;
+        Self { account, grantee, expiry_ms, is_locked, reference: reference.to_string() }
     }
 }
 

@@ -2,12 +2,12 @@
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use silverbrook_types::{
-    AccountId, Amount, FeedTransfer, GrantEvent, GrantId, Height, MemberIndex, Operation, Outcome,
-    Reference, Request, RequestId, RequestKey, Timeline, Transfer,
+    AccountId, Amount, FeedTransfer, GrantEvent, GrantId, GrantTerms, Height, MemberIndex,
+    Operation, Reference, Request, RequestId, RequestKey, Timeline, Transfer,
 };
 use utoipa::{IntoParams, ToSchema};
 
-use crate::{Cursor, Delimiter, ErrorCode, GrantChange, PageCursor, Problem};
+use crate::{Cursor, Delimiter, ErrorCode, GrantChange, PageCursor, Problem, TermFields};
 
 /// The entries in a page of a statement or feed, if the query has no `limit`.
 pub const DEFAULT_PAGE_ENTRIES: usize = 100;
@@ -95,6 +95,9 @@ pub struct OperationRecord {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<String>)]
     pub grant_id: Option<GrantId>,
+    /// Present if the operation creates or renews a grant, whatever its status.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub terms: Option<TermFields>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
@@ -241,22 +244,27 @@ impl TransferFields {
 
 impl RequestRecord {
     /// The request, if it has no calls, and so only numeric references. Only its receipt confirms that.
-    /// `None` if it creates or ends a grant, whose terms the record lacks.
     pub fn rebuild_request(self, key: RequestKey) -> Option<Request> {
-        let operations = self.operations.into_iter().map(|operation| {
-            let is_opening = operation.opened_account.is_some()
-                || operation.status == Outcome::QuotaExceeded.as_str();
-            let Some(fields) = operation.transfer else {
-                return is_opening.then_some(Operation::OpenAccount);
-            };
-            let TransferFields { from, to, amount, linked, .. } = fields;
-            let reference = fields.reference.parse().ok()?;
-            let transfer = Transfer { from, to, amount, reference, linked };
-            Some(operation.grant_id.map_or(Operation::Transfer(transfer), |grant_id| {
-                Operation::DelegatedTransfer { transfer, grant_id }
-            }))
-        });
+        let operations = self.operations.into_iter().map(OperationRecord::rebuild_operation);
         Some(Request::new(key, self.expiry_ms, operations.collect::<Option<_>>()?))
+    }
+}
+
+impl OperationRecord {
+    /// `None` if its reference is a text.
+    fn rebuild_operation(self) -> Option<Operation> {
+        Some(match (self.transfer, self.terms) {
+            (Some(TransferFields { from, to, amount, reference, linked }), _) => {
+                let reference = reference.parse().ok()?;
+                let transfer = Transfer { from, to, amount, reference, linked };
+                Operation::from_debit(transfer, self.grant_id)
+            }
+            (None, Some(TermFields { account, grantee, expiry_ms, is_locked, reference })) => {
+                let terms = GrantTerms { account, grantee, expiry_ms, is_locked };
+                Operation::CreateGrant { terms, reference: reference.parse().ok()? }
+            }
+            (None, None) => self.grant_id.map_or(Operation::OpenAccount, Operation::EndGrant),
+        })
     }
 }
 

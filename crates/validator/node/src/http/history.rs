@@ -10,13 +10,13 @@ use silverbrook_api::server::{Path, ProblemResponse, Query, respond_with_stateme
 use silverbrook_api::{
     AccountRecord, DEFAULT_PAGE_ENTRIES, EmptyQuery, ErrorCode, FeedEntry, FeedPage, FeedQuery,
     HeadersQuery, MAX_HEADER_COUNT, OperationRecord, Problem, ReadQuery, RequestRecord,
-    StatementPage, StatementQuery, TransferFields, paths,
+    StatementPage, StatementQuery, TermFields, TransferFields, paths,
 };
 use silverbrook_audit::Bundle;
 use silverbrook_storage::{self as storage, BalanceAnchor};
 use silverbrook_types::{
-    AccountId, FinalityCertificate, FinalityHeader, Height, MemberIndex, Outcome, Reference,
-    RequestId, RequestKey,
+    AccountId, FinalityCertificate, FinalityHeader, Height, MemberIndex, Operation, Outcome,
+    Reference, RequestId, RequestKey,
 };
 
 use super::accounts::read_account;
@@ -41,17 +41,21 @@ pub(super) async fn get_request(
     let first_index: usize = earlier.iter().map(|signed| signed.request.operations.len()).sum();
     let outcomes = finalized.derive_outcomes();
     let results = rest[0].request.operations.iter().zip(&outcomes[first_index..]);
-    let operations =
-        results.zip(first_index as u32..).map(|((operation, &outcome), index)| OperationRecord {
-            index,
+    let operations = results.enumerate().map(|(offset, (operation, &outcome))| {
+        let number = operation.get_numeric_reference().unwrap_or_default();
+        let reference = Reference::new(number, rest[0].request.get_text_reference(offset));
+        OperationRecord {
+            index: (first_index + offset) as u32,
             status: outcome.as_str().into(),
-            transfer: operation.get_debit().map(|&transfer| {
-                let text = rest[0].request.get_text_reference(index as usize - first_index);
-                TransferFields::new(transfer, &Reference::new(transfer.reference, text))
-            }),
+            transfer: operation.get_debit().map(|&it| TransferFields::new(it, &reference)),
             opened_account: if let Outcome::Opened(id) = outcome { Some(id) } else { None },
             grant_id: operation.get_grant_id().or(outcome.get_grant_id()),
-        });
+            terms: match *operation {
+                Operation::CreateGrant { terms, .. } => Some(TermFields::new(terms, &reference)),
+                _ => None,
+            },
+        }
+    });
     let (height, timestamp_ms) = (finalized.header().height, finalized.header().timestamp_ms);
     let (expiry_ms, operations) = (rest[0].request.expiry_ms, operations.collect());
     Ok(Json(RequestRecord { member, id, height, timestamp_ms, expiry_ms, operations }))
