@@ -12,7 +12,7 @@ use silverbrook_types::{
 };
 use utoipa::ToSchema;
 
-#[derive(Debug, Deserialize, ToSchema)]
+#[derive(Clone, Debug, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct TransferList {
     /// Executed in this order, in one batch.
@@ -24,7 +24,7 @@ pub struct TransferList {
     pub deadline: Option<Rfc3339Time>,
 }
 
-#[derive(Debug, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct TransferBody {
     #[schema(value_type = u32, format = Int64, maximum = 4294967295_u32)]

@@ -286,7 +286,13 @@ impl<'a> KeyAccess<'a> {
     async fn wait_for_status(&self, handle: &CallHandle) -> KeyStatus {
         let resolution =
             self.gateway.submitter.wait_for_resolution(handle, self.get_timeout()).await;
-        resolution.into()
+        match resolution {
+            // This token's call under the same key may have a later deadline, and be on another gateway.
+            Some(Resolution::DeadlinePassed(owner)) if owner != Some(self.token.owner) => {
+                KeyStatus::Resolved(Resolution::Expired)
+            }
+            resolution => resolution.into(),
+        }
     }
 
     fn find_release1_call(&self) -> Result<Option<(&Release1Store, Location)>> {

@@ -12,7 +12,7 @@ use silverbrook_api::server::{Path, ProblemResponse, Query};
 use silverbrook_api::{ErrorCode, Problem, WaitQuery, convert_wait};
 use silverbrook_client::Rfc3339Time;
 use silverbrook_submitter::{CallRecord, IdempotencyKey, Resolution, UnsentReason};
-use silverbrook_types::{Call, Operation};
+use silverbrook_types::{Amount, Call, Operation};
 use utoipa::{IntoParams, ToSchema};
 
 use crate::RETRY_AFTER_MS;
@@ -63,12 +63,21 @@ pub async fn submit_transfers(
 ) -> Saved {
     let Json(mut list) =
         body.map_err(|rejection| Problem::new(ErrorCode::Malformed, rejection.body_text()))?;
+    let has_zero = list.transfers.iter().any(|transfer| transfer.amount == Amount(0));
+    let posted_call = has_zero.then(|| Call::from(list.clone()));
     let zero_legs = ZeroLegs::remove_from(&mut list.transfers);
     caller.log_call(&gateway, CallEvent::Transfers { transfers: &list.transfers })?;
     let deadline = list.deadline;
-    let mut saved = caller.submit_call(&gateway, list.into(), deadline, query).await?;
-    zero_legs.insert_results(&mut saved.results);
-    Ok(saved)
+    match (caller.submit_call(&gateway, list.into(), deadline, query).await, posted_call) {
+        // Commands and earlier releases send the legs of zero. The key is used, so this pays nothing.
+        (Err(problem), Some(call)) if problem.code == ErrorCode::RequestConflict => {
+            Box::pin(caller.submit_call(&gateway, call, deadline, query)).await
+        }
+        (result, _) => result.map(|mut saved| {
+            zero_legs.insert_results(&mut saved.results);
+            saved
+        }),
+    }
 }
 
 /// Open an account
@@ -226,7 +235,7 @@ pub fn convert_status(gateway: &Gateway, status: KeyStatus) -> Result<Arc<CallRe
                 "this gateway's attempt ended without executing; post it again with the same key";
             Problem::new(ErrorCode::RequestExpired, detail).with_retry_after(0)
         }
-        KeyStatus::Resolved(Resolution::DeadlinePassed) => {
+        KeyStatus::Resolved(Resolution::DeadlinePassed(_)) => {
             let detail = "the ledger's time has passed the call's deadline, and its key is unused, so \
                 no attempt with that deadline executes";
             Problem::new(ErrorCode::DeadlinePassed, detail)

@@ -40,7 +40,9 @@ impl State {
     ) -> Option<Resolution> {
         (timestamp_ms > accepted.get_latest_expiry_ms()).then(|| {
             match self.find_deadline_timestamp_ms(&accepted.submission) {
-                Some(deadline_ms) if timestamp_ms > deadline_ms => Resolution::DeadlinePassed,
+                Some(deadline_ms) if timestamp_ms > deadline_ms => {
+                    Resolution::DeadlinePassed(accepted.submission.get_owner())
+                }
                 _ => Resolution::Expired,
             }
         })

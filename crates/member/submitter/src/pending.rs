@@ -65,7 +65,7 @@ impl CallHandle {
                 Resolution::Expired
             }
             // The holder's own deadline may be later.
-            (Resolution::DeadlinePassed, Some(_)) if !is_own => Resolution::Expired,
+            (Resolution::DeadlinePassed(_), Some(_)) if !is_own => Resolution::Expired,
             _ => resolution.clone(),
         })
     }

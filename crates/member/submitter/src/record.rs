@@ -108,8 +108,8 @@ pub enum Resolution {
     /// No request of this submitter executes it. Submitting it again is safe.
     Expired,
     /// The ledger's time has passed the call's deadline, and its key is unused. No writer's attempt with that
-    /// deadline executes.
-    DeadlinePassed,
+    /// deadline executes. It has the call's owner, because a look-up may find another owner's call.
+    DeadlinePassed(Option<Owner>),
     /// The ledger has the key with other contents.
     Conflict(Arc<CallRecord>),
     /// The key was used and its result is no longer kept, or an earlier use would be in history that is
@@ -270,7 +270,7 @@ pub fn sum_amounts<'a>(operations: impl IntoIterator<Item = &'a Operation>) -> A
 impl Resolution {
     /// Whether the attempt has ended with its key unused, because its time ran out.
     pub fn is_expired(&self) -> bool {
-        matches!(self, Self::Expired | Self::DeadlinePassed)
+        matches!(self, Self::Expired | Self::DeadlinePassed(_))
     }
 }
 

@@ -287,7 +287,7 @@ impl SubmissionArguments {
             }
             Some(Resolution::Saved(record)) => CallEnd::SavedEarlier(SavedCall::from(&*record)),
             Some(Resolution::Expired | Resolution::Refused) => CallEnd::Expired,
-            Some(Resolution::DeadlinePassed) => CallEnd::DeadlinePassed,
+            Some(Resolution::DeadlinePassed(_)) => CallEnd::DeadlinePassed,
             Some(Resolution::Unsent(reason)) => bail!(InputError(reason.to_string())),
             Some(Resolution::Conflict(_)) => {
                 bail!(InputError(

@@ -112,6 +112,12 @@ fn overdue_call_is_refused_on_an_idle_ledger() {
             (format!("deadline={}", compute_deadline(-1)), "from,to,amount,reference\n0,1,3,A\n");
         expect_refusal(caller, key, &query, file, ["deadline_passed", "deadline"]);
     }
+    for (key, caller, other) in [("a", &owner, &desk), ("b", &desk, &owner)] {
+        let path = format!("/v1/submissions/{key}");
+        assert_deadline_passed(&caller.get_json(&path));
+        // The missed deadline says nothing about another token's call with that key.
+        assert_eq!(other.get_json(&path)["code"], "request_expired");
+    }
     let (deadline, expires_at) = (compute_deadline(-1), compute_deadline(600_000));
     let grant = json!({ "account": 0, "grantee": 1, "is_locked": true, "expires_at": expires_at, "deadline": deadline });
     assert_deadline_passed(&owner.post_json("/v1/grants", "grant", grant));

@@ -3,9 +3,14 @@
 use itertools::Itertools;
 use jiff::{SignedDuration, Timestamp};
 use serde_json::{Value, json};
+use silverbrook_cli_support::cluster_directory::ClusterDirectory;
+use silverbrook_cli_support::session::Session;
+use silverbrook_client::{Completion, DEFAULT_EXPIRY, get_unix_time_ms};
+use silverbrook_types::{AccountId, GrantId, GrantTerms, MemberIndex, Operation};
 
+use super::runs::{expect_refusal, post_run};
 use super::tokens::{add_token, get_status};
-use super::{COMMAND, CREATE, Caller, connect_caller, create_body, start_gateway};
+use super::{COMMAND, CREATE, Caller, RUNTIME, connect_caller, create_body, start_gateway};
 use crate::epochs::apply_change;
 use crate::harness::{Process, Workspace, lock_machine, wait_until};
 
@@ -98,6 +103,11 @@ fn settlement_debits_members_entirely_or_not_at_all_and_each_sees_its_debit() {
         (0, 3, 130, None),
     ]);
     assert_eq!(operator.post_once(DRY_RUN, "", &covered)["would_apply"], true);
+    for (height, expected) in [(&saved["height"], "applied"), (&json!(9999), "height_not_reached")]
+    {
+        let path = format!("{DRY_RUN}?min_height={height}&wait_ms=100");
+        assert_eq!(get_status(&operator.post_once(&path, "", &covered)), expected);
+    }
     let saved = operator.post_transfers("period-2", &covered);
     assert_eq!(list_values(&saved["results"], "status"), Value::from(vec!["applied"; 4]));
     assert!(saved["results"][2]["index"].is_null());
@@ -148,6 +158,78 @@ fn settlement_debits_members_entirely_or_not_at_all_and_each_sees_its_debit() {
     let statement = first.get_json("/v1/accounts/4/statement");
     assert_eq!(list_values(&statement["entries"], "balance"), json!(["470", "0"]));
     assert_eq!(list_values(&statement["entries"], "grant_id"), json!([lock, null]));
+}
+
+#[test]
+fn file_with_a_row_from_a_locked_account_is_not_paid_in_part() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    workspace.write_file("accounts.csv", ACCOUNTS);
+    let _devnet = workspace.start_devnet("--accounts-file accounts.csv");
+    let (_process, owner) = start_gateway_of(&workspace, 1, "");
+    give_grant(&owner, "mandate", &create_grant_body(1, 1, false));
+    let lock = give_grant(&owner, "lock", &create_grant_body(4, 1, true));
+    let file = "from,to,amount,reference,linked\n1,2,1,A,\n1,2,2,B,true\n4,2,3,C,\n4,4,4,D,\n";
+    expect_refusal(&owner, "file", "", file, ["invalid_request", "line 4: account_locked"]);
+    workspace.write_file("rows.csv", file);
+    let submit = "submit --cluster net --member 1 --transfers rows.csv --key rows";
+    let expected = json!({ "applied": 1, "linked_failed": 1, "account_locked": 1, "invalid": 1 });
+    assert_eq!(workspace.expect_json(1, &format!("{submit} --dry-run"))["statuses"], expected);
+    assert_ne!(workspace.run_command(submit).code, 0);
+    assert_eq!(owner.get_balance(2), 100);
+
+    workspace.expect_json(0, &format!("grant end --cluster net --member 0 --grant-id {lock}"));
+    assert_eq!(post_run(&owner, "file", "", &file.replace("4,4,4", "4,2,4")).paid_amount, 10);
+}
+
+#[test]
+fn key_that_was_saved_with_its_zero_leg_returns_its_first_result() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let _devnet = workspace.start_devnet("--accounts 8");
+    // Like the gateways of earlier releases, the command sends such a leg.
+    let transfer = "transfer --cluster net --from 0 --to 1 --amount 5 --link 0:2:0 --key period";
+    let height = workspace.expect_json(1, transfer)["height"].take();
+    let (_process, caller) = start_gateway_of(&workspace, 0, "");
+    let create_body = |amount| create_settlement(&[(0, 1, amount, None), (0, 2, 0, None)]);
+    let saved = caller.post_transfers("period", create_body(5));
+    assert_eq!(saved["height"], height, "{saved}");
+    assert_eq!(list_values(&saved["results"], "status"), json!(["linked_failed", "invalid"]));
+    assert_eq!(get_status(&caller.post_transfers("period", create_body(6))), "request_conflict");
+}
+
+#[test]
+fn grant_in_a_request_without_calls_has_a_receipt() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let devnet = workspace.start_devnet("--accounts 8");
+    let cluster = ClusterDirectory::create(&workspace.get_path("net")).unwrap();
+    let session = Session::open_cluster(&cluster).unwrap();
+    let create_grant = |expiry_ms| {
+        let (account, grantee) = (AccountId(1), MemberIndex(0));
+        let terms = GrantTerms { account, grantee, expiry_ms, is_locked: true };
+        Operation::CreateGrant { terms, reference: 7 }
+    };
+    let operations = vec![
+        create_grant(get_unix_time_ms() + 3_600_000),
+        create_grant(u64::MAX),
+        Operation::EndGrant(GrantId([9; 16])),
+        Operation::OpenAccount,
+    ];
+    let signer = session.load_signer(Some(MemberIndex(1))).unwrap();
+    let signed = signer.sign_request(operations, DEFAULT_EXPIRY).unwrap();
+    let lookup = format!("request --cluster net --member 1 --id {}", signed.request.key.id);
+    let completion = RUNTIME.block_on(session.client.submit_request(signed, DEFAULT_EXPIRY));
+    let Completion::Saved(saved) = completion else { panic!("the request is not saved") };
+
+    let (_process, grantee) = start_gateway_of(&workspace, 0, "");
+    let path =
+        format!("/v1/transfers/{}-{}/receipt", saved.height(), saved.receipt().first_index());
+    workspace.write_file("receipt", grantee.get_bytes(&path));
+    let verify = format!("verify --genesis-root {} receipt", devnet.get_genesis_root());
+    for command in [verify, lookup] {
+        let output = workspace.run_command(&command);
+        let result: Value = output.stdout.parse().expect(&output.stderr);
+        let expected = json!(["applied", "invalid_expiry", "no_grant", "applied"]);
+        assert_eq!(list_values(&result["operations"], "status"), expected);
+    }
 }
 
 #[test]
