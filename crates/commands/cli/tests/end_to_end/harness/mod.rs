@@ -199,7 +199,7 @@ impl Process {
 
     pub fn send_signal(&mut self, signal: Signal) {
         if self.is_running() {
-            kill_process(Pid::from_child(&self.child), signal).unwrap();
+            deliver_signal(Pid::from_child(&self.child), signal);
         }
     }
 
@@ -239,7 +239,7 @@ impl Devnet {
 
     /// Signals a validator that the devnet started.
     pub fn send_signal(&self, index: usize, signal: Signal) {
-        kill_process(self.get_pid(index), signal).unwrap();
+        deliver_signal(self.get_pid(index), signal);
     }
 
     /// Sends SIGKILL to validators that the devnet started, and waits until they are gone.
@@ -290,5 +290,21 @@ impl Devnet {
 
     fn get_pid(&self, index: usize) -> Pid {
         Pid::from_raw(self.manifest["validators"][index]["pid"].as_i64().unwrap() as i32).unwrap()
+    }
+}
+
+/// Waits until SIGSTOP has taken effect. On a busy machine, threads run on for a while after `kill` returns.
+fn deliver_signal(pid: Pid, signal: Signal) {
+    kill_process(pid, signal).unwrap();
+    let is_running = |thread: std::fs::DirEntry| {
+        let status = std::fs::read_to_string(thread.path().join("status")).unwrap_or_default();
+        // A thread in a blocked system call stops before it returns to its code.
+        status.contains("State:\tR") || status.contains("State:\tS")
+    };
+    if signal == Signal::STOP {
+        wait_until("the process stops", || {
+            let threads = std::fs::read_dir(format!("/proc/{}/task", pid.as_raw_nonzero()));
+            !threads.into_iter().flatten().flatten().any(is_running)
+        });
     }
 }
