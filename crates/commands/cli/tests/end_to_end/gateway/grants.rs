@@ -4,9 +4,13 @@ use itertools::Itertools;
 use jiff::{SignedDuration, Timestamp};
 use serde_json::{Value, json};
 use silverbrook_cli_support::cluster_directory::ClusterDirectory;
+use silverbrook_cli_support::keys::{KeyKind, read_key_file};
 use silverbrook_cli_support::session::Session;
 use silverbrook_client::{Completion, DEFAULT_EXPIRY, get_unix_time_ms};
-use silverbrook_types::{AccountId, GrantId, GrantTerms, MemberIndex, Operation};
+use silverbrook_types::{
+    AccountId, GrantId, GrantTerms, MemberIndex, Operation, Request, RequestId, RequestKey,
+    TransferKey,
+};
 
 use super::runs::{expect_refusal, post_run};
 use super::tokens::{add_token, get_status};
@@ -213,8 +217,13 @@ fn grant_in_a_request_without_calls_has_a_receipt() {
         Operation::EndGrant(GrantId([9; 16])),
         Operation::OpenAccount,
     ];
-    let signer = session.load_signer(Some(MemberIndex(1))).unwrap();
-    let signed = signer.sign_request(operations, DEFAULT_EXPIRY).unwrap();
+    // The client library would put them in a call, but a program that signs by itself need not.
+    let seed =
+        read_key_file(&workspace.get_path("net/validator-1/transfer.key"), KeyKind::Transfer);
+    let expiry_ms = session.client.compute_expiry_ms(DEFAULT_EXPIRY);
+    let key = RequestKey { member: MemberIndex(1), id: RequestId::new(expiry_ms, 0) };
+    let signed = Request::new(key, expiry_ms, operations)
+        .sign(session.client.committee().genesis_root(), &TransferKey::from_seed(&seed.unwrap()));
     let lookup = format!("request --cluster net --member 1 --id {}", signed.request.key.id);
     let completion = RUNTIME.block_on(session.client.submit_request(signed, DEFAULT_EXPIRY));
     let Completion::Saved(saved) = completion else { panic!("the request is not saved") };
