@@ -50,8 +50,6 @@ pub struct VoteSet<T> {
 pub struct Aggregation<T: Collectable> {
     /// That of the largest group. It identifies the collector.
     pub statement: T,
-    /// The voters whose votes were in no sum.
-    pub single_voters: SignerSet,
     /// The error lists the senders of invalid votes and sums.
     pub result: Result<Verified<T::Certificate>, Vec<ValidatorIndex>>,
 }
@@ -235,14 +233,12 @@ impl<T: Collectable> VoteSet<T> {
     pub fn aggregate(&self, committee: &Committee) -> Aggregation<T> {
         let votes = self.groups.iter().flat_map(|group| &group.votes);
         let sums = self.groups.iter().flat_map(|group| &group.sums);
-        let signatures: Vec<_> =
-            votes.clone().map(|vote| vote.1).chain(sums.map(|sum| sum.2)).collect();
+        let signatures: Vec<_> = votes.map(|vote| vote.1).chain(sums.map(|sum| sum.2)).collect();
         let certificate = (committee.scheme().aggregate_votes(&signatures))
             .and_then(|signature| T::create_certificate(committee, self, signature).ok());
         let search_group = |group: &VoteGroup<T>| group.find_invalid_senders(committee);
         Aggregation {
             statement: self.groups[0].statement.clone(),
-            single_voters: votes.map(|vote| vote.0).collect(),
             result: certificate.ok_or_else(|| self.groups.iter().flat_map(search_group).collect()),
         }
     }

@@ -413,6 +413,5 @@ fn overlapping_sums_and_single_votes_add_up_to_a_certificate_without_the_invalid
     };
     assert_eq!(add_vote(3), None);
     let aggregation = add_vote(0).unwrap().aggregate(committee);
-    assert_eq!(aggregation.single_voters, [ValidatorIndex(0)].into_iter().collect());
     assert_eq!(aggregation.result.unwrap().signers, (0..7).map(ValidatorIndex).collect());
 }

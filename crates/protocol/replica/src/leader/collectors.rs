@@ -2,6 +2,9 @@
 //!
 //! The leader gets every sum and every repeated vote, so a certificate does not depend on collectors. It
 //! never takes over a part: a leader that is late because it is overloaded would then get more work.
+//!
+//! A collector that omits or delays one vote looks like a slow voter. So if certificates stay overdue,
+//! the leader blames nobody, and draws new collectors for all parts.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -10,6 +13,7 @@ use rand::Rng;
 use rand::seq::SliceRandom;
 use silverbrook_types::{Committee, SignerSet, Throttle, Time, ValidatorIndex};
 
+use crate::PacingTuning;
 use crate::collection::{CollectorPlan, MAX_COLLECTORS_PER_PART, MAX_PART_COUNT, Part};
 
 /// One may pause or fail without a delay.
@@ -22,12 +26,12 @@ const REVIEW_INTERVAL_MS: u64 = 250;
 /// A collector has failed once its last sum is this many certified heights and this long ago.
 const MAX_SILENT_HEIGHT_COUNT: u32 = 4;
 const MAX_SILENCE_MS: u64 = 400;
-/// A busy leader reads the repeated votes of all peers before one collector's backlog of sums. So a vote
-/// counts as omitted only if no sum has its voter this long after a certificate has needed it.
-const SUM_TIMEOUT_MS: u64 = 250;
-/// A part's collectors have failed once they have omitted this many votes in one window.
-const MAX_OMISSION_COUNT: usize = 3;
-const OMISSION_WINDOW_MS: u64 = 5000;
+/// One certificate counts for at most this long, so that one pause causes no draw.
+const MAX_SAMPLE_MS: u64 = 300;
+/// With a third of the validators faulty, a draw fails in one of 4 parts with a probability of 38%.
+/// So after this many, the cause is a slow voter.
+const MAX_DRAW_COUNT: u32 = 4;
+const DRAW_PERIOD_MS: u64 = 60_000;
 /// Votes may go to a part's earlier collectors for this long after a change.
 const HANDOVER_MS: u64 = 500;
 const FAILURE_MEMORY_MS: u64 = 120_000;
@@ -42,9 +46,16 @@ pub struct Candidate {
     pub is_slow: bool,
 }
 
+#[derive(Clone, Copy)]
+pub enum VoteKind {
+    Ordering,
+    Finality,
+}
+
 pub struct CollectorSelector {
     own_index: ValidatorIndex,
     committee: Committee,
+    max_overdue_ms: u64,
     plan: CollectorPlan,
     records: BTreeMap<ValidatorIndex, CollectorRecord>,
     failure_times_ms: BTreeMap<ValidatorIndex, u64>,
@@ -52,11 +63,12 @@ pub struct CollectorSelector {
     voters: SignerSet,
     /// The voters that have asked for the leader's own proposals and certificates.
     unserved: SignerSet,
-    /// The voters whose single vote an overdue certificate has needed, each with the time. The leader serves them.
-    suspected_omissions_ms: BTreeMap<ValidatorIndex, u64>,
-    /// By part.
-    omission_counts: Vec<usize>,
-    omission_timer: Throttle,
+    /// By [`VoteKind`]: the time of the last certificate, and the balance of overdue time.
+    overdue_timers_ms: [(u64, u64); 2],
+    last_draw_ms: Option<u64>,
+    /// The draws of the current period.
+    draw_count: u32,
+    draw_timer: Throttle,
     first_review_ms: Option<u64>,
     review_timer: Throttle,
     division_timer: Throttle,
@@ -70,18 +82,20 @@ struct CollectorRecord {
 }
 
 impl CollectorSelector {
-    pub fn new(own_index: ValidatorIndex, committee: Committee) -> Self {
+    pub fn new(own_index: ValidatorIndex, committee: Committee, tuning: &PacingTuning) -> Self {
         Self {
             own_index,
             committee,
+            max_overdue_ms: tuning.max_overdue_ms,
             plan: CollectorPlan::default(),
             records: BTreeMap::new(),
             failure_times_ms: BTreeMap::new(),
             voters: SignerSet::default(),
             unserved: SignerSet::default(),
-            suspected_omissions_ms: BTreeMap::new(),
-            omission_counts: Vec::new(),
-            omission_timer: Throttle::default(),
+            overdue_timers_ms: Default::default(),
+            last_draw_ms: None,
+            draw_count: 0,
+            draw_timer: Throttle::default(),
             first_review_ms: None,
             review_timer: Throttle::default(),
             division_timer: Throttle::default(),
@@ -97,9 +111,7 @@ impl CollectorSelector {
         let voters = self.committee.validators().filter(|&voter| {
             let is_collected =
                 self.plan.find_part(voter).is_some_and(|part| !part.collectors.is_empty());
-            (!is_collected
-                || self.unserved.contains(voter)
-                || self.suspected_omissions_ms.contains_key(&voter))
+            (!is_collected || self.unserved.contains(voter))
                 && voter != self.own_index
                 && self.plan.find_collected_part(voter).is_none()
         });
@@ -110,17 +122,9 @@ impl CollectorSelector {
         self.voters.insert(voter);
     }
 
-    pub fn record_sum(&mut self, now: Time, collector: ValidatorIndex, signers: &SignerSet) {
-        self.suspected_omissions_ms.retain(|&voter, _| !signers.contains(voter));
+    pub fn record_sums(&mut self, now: Time, collector: ValidatorIndex) {
         if let Some(record) = self.records.get_mut(&collector) {
             (record.silent_since_ms, record.silent_height_count) = (now.monotonic_ms, 0);
-        }
-    }
-
-    /// `sender` has formed a certificate. Its last vote is in no sum.
-    pub fn record_formed_certificate(&mut self, sender: ValidatorIndex) {
-        if let Some(part) = self.plan.find_collected_part(sender) {
-            self.suspected_omissions_ms.retain(|&voter, _| !part.members.contains(voter));
         }
     }
 
@@ -135,30 +139,33 @@ impl CollectorSelector {
         }
     }
 
-    /// An overdue certificate has needed the votes of `voters`, which were in no sum.
-    pub fn record_single_votes(&mut self, now: Time, voters: &SignerSet) {
-        for voter in voters.iterate_signers() {
-            self.suspected_omissions_ms.entry(voter).or_insert(now.monotonic_ms);
+    /// A round or a height has its certificate. It `is_overdue` if the leader has had to repeat its
+    /// proposal or its vote. If only a quorum is usable, the faulty validators are gone.
+    pub fn record_certificate(
+        &mut self,
+        now: Time,
+        kind: VoteKind,
+        is_overdue: bool,
+        usable_count: usize,
+    ) {
+        let (last_ms, balance_ms) = &mut self.overdue_timers_ms[kind as usize];
+        let sample_ms = now.since(std::mem::replace(last_ms, now.monotonic_ms)).min(MAX_SAMPLE_MS);
+        let is_settled = self.last_draw_ms.is_none_or(|draw_ms| now.since(draw_ms) >= HANDOVER_MS);
+        *balance_ms = match is_overdue && is_settled && usable_count > self.committee.quorum() {
+            true => *balance_ms + sample_ms,
+            false => balance_ms.saturating_sub(sample_ms),
+        };
+        if *balance_ms < self.max_overdue_ms {
+            return;
         }
-    }
-
-    fn count_omissions(&mut self, now: Time) {
-        let is_expired = |_: &_, time_ms: &mut u64| now.since(*time_ms) >= SUM_TIMEOUT_MS;
-        let omitted = self.suspected_omissions_ms.extract_if(.., is_expired);
-        let voters = &omitted.map(|(voter, _)| voter).collect();
-        if self.omission_timer.try_acquire(now, OMISSION_WINDOW_MS) {
-            self.omission_counts.clear();
+        self.overdue_timers_ms.iter_mut().for_each(|timer_ms| timer_ms.1 = 0);
+        if self.draw_timer.try_acquire(now, DRAW_PERIOD_MS) {
+            self.draw_count = 0;
         }
-        self.omission_counts.resize(self.plan.parts.len(), 0);
-        for index in 0..self.plan.parts.len() {
-            let part = &self.plan.parts[index];
-            if self.is_settled(now, part) {
-                self.omission_counts[index] += part.members.count_common(voters);
-            }
-            if self.omission_counts[index] >= MAX_OMISSION_COUNT {
-                self.omission_counts[index] = 0;
-                self.record_failure(now, index);
-            }
+        if self.draw_count < MAX_DRAW_COUNT && !self.records.is_empty() {
+            tracing::info!("certificates are overdue; drawing new collectors");
+            (self.draw_count, self.last_draw_ms) = (self.draw_count + 1, Some(now.monotonic_ms));
+            self.records.clear();
         }
     }
 
@@ -181,7 +188,6 @@ impl CollectorSelector {
         describe_candidate: impl Fn(ValidatorIndex) -> Candidate,
         rng: &mut impl Rng,
     ) -> bool {
-        self.count_omissions(now);
         let is_lost = |collector| {
             !self.records.contains_key(&collector) || !describe_candidate(collector).is_usable
         };
@@ -190,6 +196,7 @@ impl CollectorSelector {
             return false;
         }
         self.failure_times_ms.retain(|_, time_ms| now.since(*time_ms) < FAILURE_MEMORY_MS);
+        self.last_draw_ms.take_if(|draw_ms| now.since(*draw_ms) >= FAILURE_MEMORY_MS);
         // Labels settle soon after a start. A false one must not move votes in flight again and again.
         let age_ms = now.since(*self.first_review_ms.get_or_insert(now.monotonic_ms));
         let division = match self
@@ -217,7 +224,7 @@ impl CollectorSelector {
         std::mem::replace(&mut self.plan, plan) != self.plan
     }
 
-    /// Every faulty validator may claim a large machine. So after a failure, only one collector of the
+    /// Every faulty validator may claim a large machine. So after a failure or a draw, only one collector of the
     /// part is chosen for its threads, and two at random.
     fn create_part(
         &self,
@@ -245,7 +252,8 @@ impl CollectorSelector {
             });
         };
         sort_candidates(&mut collectors, true);
-        let has_failure = self.failure_times_ms.keys().any(|&index| members.contains(index));
+        let has_failure = self.last_draw_ms.is_some()
+            || self.failure_times_ms.keys().any(|&index| members.contains(index));
         if let ([_, others @ ..], true) = (&mut collectors[..], has_failure) {
             sort_candidates(others, false);
         }

@@ -40,6 +40,8 @@ pub struct PacingTuning {
     pub trailing_delay_factor: u64,
     /// F5: a collector sends at most one message of sums per this interval.
     pub sum_interval_ms: u64,
+    /// F5: new collectors are drawn once rounds or heights have been overdue this much longer than timely.
+    pub max_overdue_ms: u64,
     /// B2: a loss is reports from over this share of the validators within this window.
     pub loss_percent: usize,
     pub loss_window_ms: u64,
@@ -80,6 +82,7 @@ impl Default for PacingTuning {
             trailing_check_ms: 20,
             trailing_delay_factor: 2,
             sum_interval_ms: 8,
+            max_overdue_ms: 750,
             loss_percent: 10,
             loss_window_ms: 250,
             min_full_code_ms: 500,

@@ -1,14 +1,12 @@
 //! The leader's part in collecting votes (rules F5 and O6).
 
 use silverbrook_consensus::ProposalMessage;
-use silverbrook_types::{
-    AnyAggregation, Height, Recipients, Round, SignerSet, Time, ValidatorIndex,
-};
+use silverbrook_types::{Height, Recipients, Round, SignerSet, Time, ValidatorIndex};
 
 use super::LeaderState;
-use super::collectors::Candidate;
+use super::collectors::{Candidate, VoteKind};
 use crate::Message;
-use crate::collection::{VoteRouter, VoteSums};
+use crate::collection::VoteSums;
 use crate::outbox::Outbox;
 use crate::settings::MAX_CLAIMED_THREADS;
 use crate::view::View;
@@ -24,10 +22,13 @@ impl LeaderState {
     }
 
     /// Collectors relay only a proposal that follows a QC, and only once.
-    pub fn route_proposal(&mut self, message: &ProposalMessage) -> Recipients {
+    pub fn route_proposal(&mut self, view: &View, message: &ProposalMessage) -> Recipients {
         let round = message.proposal.value.round;
-        if std::mem::replace(&mut self.proposed_round, round) == round {
+        let previous_round = std::mem::replace(&mut self.proposed_round, round);
+        if previous_round == round {
             self.repeated_round = round;
+        } else {
+            self.record_delay(view, VoteKind::Ordering, self.repeated_round == previous_round);
         }
         match self.repeated_round == round || message.certificates.timeout.is_some() {
             true => Recipients::Peers,
@@ -85,10 +86,7 @@ impl LeaderState {
     }
 
     pub fn record_sums(&mut self, view: &View, collector: ValidatorIndex, sums: &VoteSums) {
-        let ordering = sums.ordering.iter().map(|sum| &sum.signers);
-        for signers in ordering.chain(sums.finality.iter().map(|sum| &sum.signers)) {
-            self.collectors.record_sum(view.now, collector, signers);
-        }
+        self.collectors.record_sums(view.now, collector);
         for sum in &sums.ordering {
             self.record_votes(
                 view,
@@ -98,35 +96,15 @@ impl LeaderState {
         }
     }
 
-    /// A certificate that is not overdue shows no omission: a faulty voter may vote only to the leader.
-    pub fn record_aggregation(
-        &mut self,
-        now: Time,
-        aggregation: &AnyAggregation,
-        router: &VoteRouter,
-    ) {
-        let voters = match aggregation {
-            AnyAggregation::Ordering(it) if it.statement.round == self.repeated_round => {
-                &it.single_voters
-            }
-            AnyAggregation::Finality(it) if router.is_overdue(it.statement.height) => {
-                &it.single_voters
-            }
-            _ => return,
-        };
-        if aggregation.invalid_voters().is_empty() {
-            self.collectors.record_single_votes(now, voters);
-        }
-    }
-
-    /// A collector sends the leader only the certificates that it has formed.
-    pub fn record_certificate_sender(&mut self, sender: ValidatorIndex) {
-        self.collectors.record_formed_certificate(sender);
-    }
-
-    pub fn record_certificate(&mut self, view: &View, height: Height) {
+    pub fn record_certificate(&mut self, view: &View, height: Height, is_overdue: bool) {
         tracing::debug!(%height, "certified a height");
         self.policy.record_finality(view.now, height, view.settings);
         self.collectors.record_certified_height(view.now);
+        self.record_delay(view, VoteKind::Finality, is_overdue);
+    }
+
+    fn record_delay(&mut self, view: &View, kind: VoteKind, is_overdue: bool) {
+        let usable_count = view.peers.usable().as_slice().len() + 1;
+        self.collectors.record_certificate(view.now, kind, is_overdue, usable_count);
     }
 }

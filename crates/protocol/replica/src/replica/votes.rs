@@ -16,6 +16,7 @@ impl Replica {
     /// Consensus addresses a vote to the leader, and a leader's proposal or QC to all peers.
     pub(super) fn route_consensus_message(
         &mut self,
+        now: Time,
         to: Recipients,
         message: &ConsensusMessage,
     ) -> Recipients {
@@ -24,7 +25,7 @@ impl Replica {
                 self.vote_router.route_ordering_vote(vote.statement.round)
             }
             (ConsensusMessage::Proposal(message), Recipients::Peers, Some(leader)) => {
-                leader.route_proposal(message)
+                leader.route_proposal(&self.shared.at(now), message)
             }
             (ConsensusMessage::Sync(_), Recipients::Peers, Some(leader)) => leader.list_audience(),
             _ => to,
@@ -43,7 +44,6 @@ impl Replica {
             (ConsensusMessage::Vote(vote), Some(leader)) => {
                 leader.record_votes(&view, &[from], vote.statement.round)
             }
-            (ConsensusMessage::Sync(_), Some(leader)) => leader.record_certificate_sender(from),
             (ConsensusMessage::Proposal(message), None)
                 if from == view.get_leader() && view.consensus.get_proposed().is_none() =>
             {
@@ -112,9 +112,6 @@ impl Replica {
 
     pub(super) fn handle_aggregation(&mut self, now: Time, aggregation: AnyAggregation) {
         self.exclude_voters(now, aggregation.invalid_voters());
-        if let Some(leader) = &mut self.leader {
-            leader.record_aggregation(now, &aggregation, &self.vote_router);
-        }
         let AnyAggregation::Finality(aggregation) = aggregation else {
             let round = self.shared.consensus.get_certified().round;
             self.shared.consensus.handle_aggregation(aggregation);
@@ -166,8 +163,14 @@ impl Replica {
             (source == context.index, context.committee.size() >= LARGE_COMMITTEE_SIZE);
         let audience = match &mut self.leader {
             Some(leader) => {
-                leader.record_certificate(&self.shared.at(now), certificate.statement.height);
-                (is_own || leader.has_collectors()).then(|| leader.list_audience())
+                let height = certificate.statement.height;
+                let is_overdue = self.vote_router.is_overdue(height);
+                leader.record_certificate(&self.shared.at(now), height, is_overdue);
+                match is_own && is_overdue {
+                    // Repeated votes were needed, so some collectors may pass nothing on.
+                    true => Some(Recipients::Peers),
+                    false => (is_own || leader.has_collectors()).then(|| leader.list_audience()),
+                }
             }
             None if is_large => self.vote_router.list_audience(),
             // Votes may still arrive after the end of a term.

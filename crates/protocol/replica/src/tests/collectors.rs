@@ -5,7 +5,7 @@ use silverbrook_types::{Recipients, Round, SignerSet, VoteSum};
 
 use super::*;
 use crate::collection::VoteRouter;
-use crate::leader::collectors::{Candidate, CollectorSelector};
+use crate::leader::collectors::{Candidate, CollectorSelector, VoteKind};
 use crate::{CollectorPlan, Part, VoteSums};
 
 const LEADER: ValidatorIndex = ValidatorIndex(0);
@@ -25,7 +25,7 @@ impl Fixture {
             is_usable: true,
             is_slow: false,
         };
-        let selector = CollectorSelector::new(LEADER, create_committee(size));
+        let selector = CollectorSelector::new(LEADER, create_committee(size), &Default::default());
         Self { selector, candidates: (0..size).map(create_candidate).collect(), now_ms: 0 }
     }
 
@@ -46,9 +46,21 @@ impl Fixture {
         self.selector.plan().parts[1].clone()
     }
 
-    fn omit_votes(&mut self, count: usize) {
-        let voters = self.get_part().members.iterate_signers().take(count).collect();
-        self.selector.record_single_votes(create_time(self.now_ms), &voters);
+    /// Certifies a height every 50 ms, and returns the times at which the plan changes.
+    fn list_changes_ms(
+        &mut self,
+        end_ms: u64,
+        usable_count: usize,
+        is_overdue: fn(u64) -> bool,
+    ) -> Vec<u64> {
+        let mut changes_ms = Vec::new();
+        while self.now_ms < end_ms {
+            let (now, is_overdue) = (create_time(self.now_ms), is_overdue(self.now_ms));
+            self.selector.record_certificate(now, VoteKind::Finality, is_overdue, usable_count);
+            changes_ms.extend(self.review_plan(0).then_some(self.now_ms));
+            self.now_ms += 50;
+        }
+        changes_ms
     }
 }
 
@@ -124,7 +136,7 @@ fn f5_collector_without_a_sum_for_four_heights_and_400_ms_is_replaced() {
     let collectors = fixture.get_part().collectors;
     for height in 1..=5 {
         let now = create_time(100 * (height - 1));
-        fixture.selector.record_sum(now, collectors[0], &SignerSet::default());
+        fixture.selector.record_sums(now, collectors[0]);
         fixture.selector.record_certified_height(now);
         assert_eq!(fixture.review_plan(1), height == 5);
     }
@@ -133,35 +145,22 @@ fn f5_collector_without_a_sum_for_four_heights_and_400_ms_is_replaced() {
 }
 
 #[test]
-fn f5_three_omitted_votes_replace_all_collectors_of_a_part_unless_they_are_new() {
+fn f5_overdue_certificates_cause_four_draws_a_minute_of_mostly_small_machines() {
     let mut fixture = Fixture::create_delegating();
-    let mut small_count = 0;
-    for _ in 0..3 {
-        let collectors = fixture.get_part().collectors;
-        for (vote_count, expected) in [(3, false), (2, false), (1, true)] {
-            fixture.omit_votes(vote_count);
-            assert!(!fixture.review_plan(249));
-            assert_eq!(fixture.review_plan(1), expected);
-        }
-        let actual = fixture.get_part().collectors;
-        assert!(actual.len() == 3 && actual.iter().all(|index| !collectors.contains(index)));
-        small_count += actual.iter().filter(|index| index.0 >= 24).count();
-    }
-    assert!((3..=6).contains(&small_count), "{small_count} collectors had small machines");
+    assert_eq!(fixture.list_changes_ms(61_000, 100, |_| true), [750, 1950, 3150, 4350]);
+    let collectors: Vec<_> = fixture.selector.plan().iterate_collectors().collect();
+    assert_eq!(collectors.len(), 12);
+    assert!((4..8).contains(&collectors.iter().filter(|index| index.0 < 24).count()));
+    assert_eq!(fixture.list_changes_ms(70_000, 100, |_| true).len(), 4);
+    assert_eq!(fixture.list_changes_ms(200_000, 100, |_| false).len(), 1);
+    assert_eq!(fixture.selector.plan().iterate_collectors().count(), 8);
 }
 
 #[test]
-fn f5_votes_that_a_later_sum_or_certificate_accounts_for_are_not_omitted() {
+fn f5_occasional_delays_and_delays_without_a_spare_validator_cause_no_draw() {
     let mut fixture = Fixture::create_delegating();
-    let Part { members, collectors } = fixture.get_part();
-    fixture.review_plan(500);
-    fixture.omit_votes(25);
-    assert_eq!(fixture.selector.list_audience().len(), 8 + 23);
-    fixture.selector.record_sum(create_time(500), collectors[0], &members);
-    assert!(!fixture.review_plan(250));
-    fixture.omit_votes(25);
-    fixture.selector.record_formed_certificate(collectors[1]);
-    assert!(!fixture.review_plan(250));
+    assert_eq!(fixture.list_changes_ms(10_000, 100, |now_ms| now_ms % 1000 < 500), [0; 0]);
+    assert_eq!(fixture.list_changes_ms(20_000, 67, |_| true), [0; 0]);
 }
 
 #[test]

@@ -53,13 +53,11 @@ fn collectors_that_omit_voters_are_replaced_while_every_honest_vote_is_needed() 
 }
 
 #[test]
-#[ignore = "known failure: the settled median doubles on 3 of 3 seeds"]
 fn collectors_that_omit_voters_and_repeat_an_old_certificate_are_replaced() {
     check_attack(Kind::Colluding, "omitted_voter_period=2,repeats_certificates=1");
 }
 
 #[test]
-#[ignore = "known failure: the honest leader is replaced on 3 of 3 seeds"]
 fn collectors_that_send_their_sums_after_the_repeated_votes_are_replaced() {
     check_attack(Kind::Colluding, "sum_delay_ms=300");
 }
@@ -103,5 +101,13 @@ fn votes_and_certificates_per_batch_are_at_most_ten_per_validator_and_a_constant
         assert!(report.batch_count >= 20, "{report}");
         let expected = 2 * u64::from(validator_count - 1)..=10 * u64::from(validator_count) + 800;
         assert!(expected.contains(&report.count_votes_per_batch()), "{report}");
+    }
+}
+
+/// No vote is repeated, so the leader cannot tell these collectors from slow voters.
+#[test]
+fn collectors_that_delay_their_sums_less_than_a_repeat_replace_no_leader() {
+    for strategy in ["sum_delay_ms=100", "sum_delay_ms=200"] {
+        check_seeds(2, |seed| create_scenario(seed, Kind::Colluding, strategy), is_within_bound);
     }
 }
