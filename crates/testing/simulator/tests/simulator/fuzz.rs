@@ -11,8 +11,8 @@ use silverbrook_replica::Message;
 use silverbrook_simulator::{Fault, Profile, Scenario, run_scenario};
 use silverbrook_types::{ChainBatch, SignedProof};
 
-/// The number of values of `Message::get_name`.
-const MESSAGE_KIND_COUNT: usize = 33;
+/// The values of `Message::get_name` that these runs produce.
+const MESSAGE_KIND_COUNT: usize = 36;
 const CASE_COUNT: u64 = 10_000;
 
 #[test]
@@ -20,7 +20,13 @@ fn decoders_survive_mutations_of_every_kind_of_message() {
     let runs = [(0, 4), (1, 4), (2, 4), (3, 4), (4, 4), (5, 7), (0, 8)];
     let scenarios = runs.map(|(seed, size)| Profile::Combined.generate_scenario(seed, size));
     let lossy = Scenario::new(0, 16).with_sharded_proofs().with_adversaries(Kind::SilentRelay, 0);
-    let reports = [lossy.with_faulty_leaders(0)]
+    // Only a large committee has collectors, and these leave their voters unserved.
+    let mut large = Scenario::new(0, 32).with_adversaries(Kind::Colluding, 0).with_faulty_leaders(0);
+    let faulty = Vec::from_iter(large.adversaries.iter().map(|faulty| faulty.machine));
+    large.small_machines = (0..32).filter(|machine| !faulty.contains(machine)).collect();
+    large.collusion = "certifies_only_to_leader=1".parse().unwrap();
+    (large.workload.end_ms, large.prover.proof_bytes) = (4000, 64);
+    let reports = [large, lossy.with_faulty_leaders(0)]
         .into_iter()
         .chain(scenarios)
         .map(|scenario| run_scenario(&scenario));
