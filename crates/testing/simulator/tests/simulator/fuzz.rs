@@ -21,7 +21,8 @@ fn decoders_survive_mutations_of_every_kind_of_message() {
     let scenarios = runs.map(|(seed, size)| Profile::Combined.generate_scenario(seed, size));
     let lossy = Scenario::new(0, 16).with_sharded_proofs().with_adversaries(Kind::SilentRelay, 0);
     // Only a large committee has collectors, and these leave their voters unserved.
-    let mut large = Scenario::new(0, 32).with_adversaries(Kind::Colluding, 0).with_faulty_leaders(0);
+    let mut large =
+        Scenario::new(0, 32).with_adversaries(Kind::Colluding, 0).with_faulty_leaders(0);
     let faulty = Vec::from_iter(large.adversaries.iter().map(|faulty| faulty.machine));
     large.small_machines = (0..32).filter(|machine| !faulty.contains(machine)).collect();
     large.collusion = "certifies_only_to_leader=1".parse().unwrap();
