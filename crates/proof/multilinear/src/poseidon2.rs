@@ -10,9 +10,8 @@ pub use p3_koala_bear::{
     KOALABEAR_POSEIDON2_RC_16_EXTERNAL_INITIAL as INITIAL_CONSTANTS,
     KOALABEAR_POSEIDON2_RC_16_INTERNAL as PARTIAL_CONSTANTS,
 };
-use p3_poseidon2::GenericPoseidon2LinearLayers;
 use silverbrook_stark::Val;
-use silverbrook_stark::hash::WIDTH;
+use silverbrook_stark::hash::{WIDTH, compute_internal_diagonal};
 
 use crate::element::{Element, list_powers, sum_elements};
 
@@ -20,14 +19,7 @@ pub const SBOX_DEGREE: usize = 3;
 pub const ROUND_COUNT: usize =
     INITIAL_CONSTANTS.len() + PARTIAL_CONSTANTS.len() + FINAL_CONSTANTS.len();
 
-/// The internal layer maps element `i` to `DIAGONAL[i]` times itself, plus the sum of all elements.
-static DIAGONAL: LazyLock<[Val; WIDTH]> = LazyLock::new(|| {
-    array::from_fn(|index| {
-        let mut state: [Val; WIDTH] = array::from_fn(|other| Val::from_bool(other == index));
-        LinearLayers::internal_linear_layer(&mut state);
-        state[index] - Val::ONE
-    })
-});
+static DIAGONAL: LazyLock<[Val; WIDTH]> = LazyLock::new(compute_internal_diagonal);
 
 /// Returns the powers of `challenge` as weights of the first `count` state elements.
 pub fn list_state_weights<E: Element>(challenge: E, count: usize) -> [E; WIDTH] {
