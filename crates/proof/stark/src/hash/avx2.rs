@@ -26,7 +26,7 @@ use p3_poseidon2::{ExternalLayer, ExternalLayerConstants, ExternalLayerConstruct
 use p3_symmetric::Permutation;
 
 use super::pairs::{PAIRS, list_pair_factors};
-use super::{Poseidon2, WIDTH, get_library_permutation};
+use super::{Poseidon2, WIDTH};
 use crate::config::{PackedVal, Val};
 
 const P: i32 = Val::ORDER_U32 as i32;
@@ -53,12 +53,6 @@ impl Permutation<[PackedMontyField31AVX2<KoalaBearParameters>; WIDTH]> for Posei
         ExternalLayer::<_, WIDTH, 3>::permute_state_initial(&constants.full_rounds, state);
         apply_partial_rounds(state, constants);
         ExternalLayer::<_, WIDTH, 3>::permute_state_terminal(&constants.full_rounds, state);
-    }
-}
-
-impl Permutation<[Val; WIDTH]> for Poseidon2 {
-    fn permute_mut(&self, state: &mut [Val; WIDTH]) {
-        get_library_permutation().permute_mut(state);
     }
 }
 
