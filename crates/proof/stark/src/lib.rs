@@ -30,7 +30,7 @@ mod verifier;
 
 pub use config::{Challenge, PackedVal, Parameters, Proof, Val, get_packing_width};
 pub use error::{KeyError, ProveError, VerifyError};
-pub use prover::{PackedTrace, ProvingKey, commitment};
+pub use prover::{PackedTrace, ProvingKey, TreeTop, commitment};
 pub use security::{MIN_SECURITY_BITS, count_bad_challenges};
 pub use table::{Table, TableBuilder, Trace};
 pub use verifier::VerifyingKey;

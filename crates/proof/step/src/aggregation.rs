@@ -3,8 +3,8 @@
 use std::borrow::Cow;
 
 use parking_lot::Mutex;
-use silverbrook_stark::hash::split_genesis_root;
-use silverbrook_stark::{PackedTrace, ProvingKey};
+use silverbrook_stark::hash::{Digest, split_genesis_root};
+use silverbrook_stark::{PackedTrace, ProvingKey, TreeTop};
 use silverbrook_types::GenesisRoot;
 
 use crate::builder::{Builder, Circuit};
@@ -18,6 +18,11 @@ use crate::{
 /// The key of the last step. A key holds 300 MB and takes a sixth of a step to build, and mixed size
 /// classes rarely repeat a layout, so more are not kept.
 static PROVING_KEY: Mutex<Option<ProvingKey<CircuitTable>>> = Mutex::new(None);
+
+/// The tree tops of the latest steps' keys, by their root, oldest first. Each spares most of the work of
+/// building its key again (journal/tree-tops.md).
+static TREE_TOPS: Mutex<Vec<(Digest, TreeTop)>> = Mutex::new(Vec::new());
+const MAX_TREE_TOP_COUNT: usize = 16;
 
 /// One input of [`KeySet::aggregate`].
 pub trait StepInput {
@@ -38,9 +43,10 @@ pub struct VerifiedInput<'a> {
     pub range: Option<Cow<'a, RangeProof>>,
 }
 
-/// Frees the cached proving key. The next step builds its key again.
+/// Frees all that is cached of proving keys. The next step builds its key again.
 pub fn clear_proving_keys() {
     PROVING_KEY.lock().take();
+    TREE_TOPS.lock().clear();
 }
 
 impl StepInput for RangeProof {
@@ -195,7 +201,16 @@ impl KeySet {
         // The lock is not held while a key is built, because rayon can run another caller's task on
         // the thread that holds it.
         let cached = PROVING_KEY.lock().take().filter(has_root);
-        let key = cached.unwrap_or_else(|| layout.shape.create_proving_key(circuit));
-        Some(key).filter(has_root).ok_or_else(|| AggregationError::StaleKey(layout.format_name()))
+        let top = TREE_TOPS.lock().extract_if(.., |entry| entry.0 == root).last();
+        let key = cached
+            .unwrap_or_else(|| layout.shape.rebuild_proving_key(circuit, top.map(|entry| entry.1)));
+        if !has_root(&key) {
+            return Err(AggregationError::StaleKey(layout.format_name()));
+        }
+        let mut tops = TREE_TOPS.lock();
+        tops.extend(key.copy_tree_top().map(|top| (root, top)));
+        let excess_count = tops.len().saturating_sub(MAX_TREE_TOP_COUNT);
+        tops.drain(..excess_count);
+        Ok(key)
     }
 }

@@ -4,7 +4,7 @@ use std::fmt;
 use std::sync::OnceLock;
 
 use silverbrook_stark::hash::Digest;
-use silverbrook_stark::{Parameters, ProvingKey, VerifyingKey};
+use silverbrook_stark::{Parameters, ProvingKey, TreeTop, VerifyingKey};
 
 use crate::builder::Circuit;
 use crate::tables::{CircuitTable, WireBus};
@@ -41,8 +41,22 @@ impl StepShape {
 
     /// `circuit` is padded to this shape's heights.
     pub fn create_proving_key(&self, circuit: &Circuit) -> ProvingKey<CircuitTable> {
-        ProvingKey::new(circuit.create_tables(self.bus), self.log_heights, self.parameters)
-            .expect(VALID_TABLES)
+        self.rebuild_proving_key(circuit, None)
+    }
+
+    /// `tree_top` is that of an earlier key with the same wiring.
+    pub(crate) fn rebuild_proving_key(
+        &self,
+        circuit: &Circuit,
+        tree_top: Option<TreeTop>,
+    ) -> ProvingKey<CircuitTable> {
+        ProvingKey::with_tree_top(
+            circuit.create_tables(self.bus),
+            self.log_heights,
+            self.parameters,
+            tree_top,
+        )
+        .expect(VALID_TABLES)
     }
 
     pub(crate) fn get_proof_shape(&self) -> &ProofShape {

@@ -64,7 +64,7 @@ pub fn prove_low_degree(
         let leaves = shift_indices(input.tree.get_depth());
         BatchMultiOpening {
             opened_values: leaves.par_iter().map(|&leaf| input.get_rows(leaf)).collect(),
-            opening_proof: input.tree.open(&leaves),
+            opening_proof: input.open(&leaves),
         }
     };
     let open_round = |(log_arity, codeword, tree): &(usize, Extension, Tree)| {

@@ -33,6 +33,7 @@ use self::preprocessed::Preprocessed;
 pub(crate) use self::quotient::ConstraintCollector;
 use self::quotient::QuotientInput;
 use self::tree::CommittedMatrices;
+pub use self::tree::TreeTop;
 use crate::config::{
     Challenge, Challenger, Commitment, Config, Parameters, Proof, Val, create_challenger,
 };
@@ -56,12 +57,22 @@ impl<A: Table> ProvingKey<A> {
         log_heights: &[usize],
         parameters: Parameters,
     ) -> Result<Self, KeyError> {
+        Self::with_tree_top(tables, log_heights, parameters, None)
+    }
+
+    /// [`Self::new`], which hashes nothing if it gets the result of [`Self::copy_tree_top`] of an equal key.
+    pub fn with_tree_top(
+        tables: Vec<A>,
+        log_heights: &[usize],
+        parameters: Parameters,
+        tree_top: Option<TreeTop>,
+    ) -> Result<Self, KeyError> {
         let shape = Shape::new(&tables, log_heights, parameters)?;
         let mut domains = BTreeMap::new();
         for &log_height in log_heights {
             domains.entry(log_height).or_insert_with(|| Domain::new(log_height));
         }
-        let preprocessed = Preprocessed::new(&tables, &shape, &domains)?;
+        let preprocessed = Preprocessed::new(&tables, &shape, &domains, tree_top)?;
         let root = preprocessed.committed.as_ref().map(|committed| committed.tree.get_root());
         let verifying_key = VerifyingKey::from_shape(tables, shape, root)?;
         Ok(Self { verifying_key, domains, preprocessed })
@@ -69,6 +80,11 @@ impl<A: Table> ProvingKey<A> {
 
     pub fn verifying_key(&self) -> &VerifyingKey<A> {
         &self.verifying_key
+    }
+
+    /// Returns `None` if no table has preprocessed columns.
+    pub fn copy_tree_top(&self) -> Option<TreeTop> {
+        self.preprocessed.committed.as_ref().map(|committed| committed.tree.copy_top())
     }
 
     /// Proves `traces` on the current Rayon pool. Both arguments have one entry per table.

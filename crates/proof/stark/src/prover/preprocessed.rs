@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use super::column::Column;
 use super::domain::Domain;
 use super::packed_trace::PackedTrace;
-use super::tree::CommittedMatrices;
+use super::tree::{CommittedMatrices, TreeTop};
 use crate::error::KeyError;
 use crate::shape::Shape;
 use crate::table::Table;
@@ -22,6 +22,7 @@ impl Preprocessed {
         tables: &[A],
         shape: &Shape,
         domains: &BTreeMap<usize, Domain>,
+        tree_top: Option<TreeTop>,
     ) -> Result<Self, KeyError> {
         let mut matrices = Vec::new();
         let mut lookup_inputs = Vec::new();
@@ -41,7 +42,10 @@ impl Preprocessed {
                 .push(trace.as_ref().map_or(Vec::new(), |trace| trace.copy_columns(&reads)));
             matrices.extend(trace.map(|trace| domains[&shape.log_height].extend_trace(&trace)));
         }
-        let committed = (!matrices.is_empty()).then(|| CommittedMatrices::new(matrices));
+        let committed = (!matrices.is_empty()).then(|| match tree_top {
+            Some(top) => CommittedMatrices::with_tree_top(matrices, top),
+            None => CommittedMatrices::new(matrices),
+        });
         Ok(Self { committed, lookup_inputs })
     }
 }

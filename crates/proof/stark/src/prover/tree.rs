@@ -4,8 +4,8 @@
 //! `r` and `r + n/2` of one coset, and each level is a lane-wise operation on two halves.
 
 use std::array;
-use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock};
 
 use p3_field::{PackedValue, PrimeCharacteristicRing};
 use p3_symmetric::Permutation;
@@ -18,11 +18,19 @@ use crate::hash::{Digest, Poseidon2, RATE, WIDTH, compress_packed, permute_many,
 use crate::lanes::{LANE_COUNT, prefetch};
 use crate::mmcs::Siblings;
 use crate::preemption::wait_for_urgent_proofs;
-use crate::spinning_pool::map_tasks;
+use crate::spinning_pool::{collect_elements, map_tasks};
 
 /// The columns of each coset of one matrix.
 pub type MatrixView<'a> = [Vec<&'a [PackedVal]>; COSET_COUNT];
 
+/// The levels that a [`TreeTop`] omits. With 84 queries, an opening then hashes up to 1,260 leaf vectors.
+const OMITTED_LEVEL_COUNT: usize = 4;
+
+/// A tree without the digests of its lowest levels, which are most of its size and of its hashing.
+#[derive(Clone)]
+pub struct TreeTop(Tree);
+
+#[derive(Clone)]
 pub struct Tree {
     /// Leaf level first, down to one vector per coset.
     packed_levels: Vec<Level>,
@@ -30,11 +38,12 @@ pub struct Tree {
     top_levels: Vec<Vec<Digest>>,
 }
 
+#[derive(Clone)]
 struct Level {
     /// Vectors per coset.
     length: usize,
-    /// Blocks of at most `BLOCK_LENGTH` vectors, coset after coset.
-    blocks: Vec<Block>,
+    /// Blocks of at most `BLOCK_LENGTH` vectors, coset after coset. Empty if the level is omitted.
+    blocks: Arc<[Block]>,
 }
 
 #[derive(Default)]
@@ -52,11 +61,31 @@ pub struct CommittedMatrices {
 
 impl CommittedMatrices {
     pub fn new(matrices: Vec<Extension>) -> Self {
-        let views: Vec<MatrixView> = matrices
-            .iter()
-            .map(|cosets| cosets.each_ref().map(|columns| columns.iter().map(|c| &**c).collect()))
-            .collect();
-        Self { tree: Tree::new(&views), matrices }
+        Self { tree: Tree::new(&list_views(&matrices)), matrices }
+    }
+
+    /// Hashes nothing. `top` is of equal `matrices`, or else no opening verifies.
+    pub fn with_tree_top(matrices: Vec<Extension>, top: TreeTop) -> Self {
+        Self { matrices, tree: top.0 }
+    }
+
+    /// [`Tree::open`], which also recomputes the nodes that a [`TreeTop`] omits.
+    pub fn open(&self, indices: &[usize]) -> Siblings {
+        let (views, levels) = (list_views(&self.matrices), &self.tree.packed_levels);
+        let omitted = levels.iter().take_while(|level| level.blocks.is_empty());
+        let columns: Vec<_> = omitted.map(|level| select_columns(&views, level.length)).collect();
+        let get_node = |(level, index)| match columns.get(..=level) {
+            None => self.tree.get_node(level, index),
+            Some(columns) => {
+                let length = levels[level].length;
+                let (coset, row) = locate_node(index, get_depth(COSET_COUNT * length));
+                get_lane(&hash_subtree(columns, length, coset, row / LANE_COUNT), row % LANE_COUNT)
+            }
+        };
+        let siblings = self.tree.list_siblings(indices);
+        Siblings {
+            sibling_hashes: collect_elements(siblings.len(), 16, |index| get_node(siblings[index])),
+        }
     }
 
     /// Returns the row of each matrix on the path of leaf `index`.
@@ -74,13 +103,8 @@ impl Tree {
     pub fn new(matrices: &[MatrixView]) -> Self {
         let leaf_length = matrices.iter().map(|matrix| matrix[0][0].len()).max().unwrap_or(1);
         let lengths = (0..=leaf_length.ilog2()).map(|level| leaf_length >> level);
-        let select_columns = |length: usize| -> MatrixView {
-            array::from_fn(|coset| {
-                let columns = matrices.iter().flat_map(|matrix| &matrix[coset]);
-                columns.copied().filter(|column| column.len() == length).collect()
-            })
-        };
-        let columns: Vec<_> = lengths.clone().map(select_columns).collect();
+        let columns: Vec<_> =
+            lengths.clone().map(|length| select_columns(matrices, length)).collect();
         let packed_levels: Vec<_> = lengths.map(Level::new).collect();
         // In bit-reversed order, consecutive tasks complete a subtree.
         let block_count = leaf_length.div_ceil(BLOCK_LENGTH);
@@ -114,21 +138,38 @@ impl Tree {
         Commitment::new(vec![self.get_root()])
     }
 
-    /// Returns the siblings that authenticate the leaves `indices`.
+    pub fn copy_top(&self) -> TreeTop {
+        let mut tree = self.clone();
+        let omitted_count = OMITTED_LEVEL_COUNT.min(tree.packed_levels.len() - 1);
+        tree.packed_levels[..omitted_count]
+            .iter_mut()
+            .for_each(|level| level.blocks = Arc::default());
+        TreeTop(tree)
+    }
+
+    /// Returns the siblings that authenticate the leaves `indices`. No level may be omitted.
     pub fn open(&self, indices: &[usize]) -> Siblings {
+        let siblings = self.list_siblings(indices).into_iter();
+        Siblings {
+            sibling_hashes: siblings.map(|(level, index)| self.get_node(level, index)).collect(),
+        }
+    }
+
+    /// Returns the level and the index of each sibling of an opening.
+    fn list_siblings(&self, indices: &[usize]) -> Vec<(usize, usize)> {
         let mut nodes = indices.to_vec();
         nodes.sort_unstable();
-        let mut sibling_hashes = Vec::new();
+        let mut siblings = Vec::new();
         for level in 0..self.get_depth() {
             nodes.dedup();
             for children in nodes.chunk_by(|left, right| left / 2 == right / 2) {
                 if let [child] = children {
-                    sibling_hashes.push(self.get_node(level, child ^ 1));
+                    siblings.push((level, child ^ 1));
                 }
             }
             nodes.iter_mut().for_each(|node| *node /= 2);
         }
-        Siblings { sibling_hashes }
+        siblings
     }
 
     fn get_node(&self, level: usize, index: usize) -> Digest {
@@ -136,8 +177,7 @@ impl Tree {
             return self.top_levels[level - self.packed_levels.len()][index];
         };
         let (coset, row) = locate_node(index, get_depth(COSET_COUNT * digests.length));
-        let vectors = &digests.get_digests(coset, row / LANE_COUNT)[0];
-        array::from_fn(|element| vectors[element].as_slice()[row % LANE_COUNT])
+        get_lane(&digests.get_digests(coset, row / LANE_COUNT)[0], row % LANE_COUNT)
     }
 }
 
@@ -168,9 +208,57 @@ fn get_depth(vector_count: usize) -> usize {
     (vector_count * LANE_COUNT).ilog2() as usize
 }
 
+fn get_lane(vectors: &Digest<PackedVal>, lane: usize) -> Digest {
+    array::from_fn(|element| vectors[element].as_slice()[lane])
+}
+
+fn list_views(matrices: &[Extension]) -> Vec<MatrixView<'_>> {
+    matrices
+        .iter()
+        .map(|cosets| cosets.each_ref().map(|columns| columns.iter().map(|c| &**c).collect()))
+        .collect()
+}
+
+/// Returns the columns of `matrices` that have `length` vectors.
+fn select_columns<'a>(matrices: &[MatrixView<'a>], length: usize) -> MatrixView<'a> {
+    array::from_fn(|coset| {
+        let columns = matrices.iter().flat_map(|matrix| &matrix[coset]);
+        columns.copied().filter(|column| column.len() == length).collect()
+    })
+}
+
+/// Returns one vector of a level with `length` vectors per coset. `columns` has the columns of each
+/// level from the leaves up to that one.
+fn hash_subtree(
+    columns: &[MatrixView],
+    length: usize,
+    coset: usize,
+    vector: usize,
+) -> Digest<PackedVal> {
+    let (own, lower) = columns.split_last().expect("a tree has a leaf level");
+    let hash_child = |child| [hash_subtree(lower, 2 * length, coset, child)];
+    let nodes = (!lower.is_empty())
+        .then(|| compress_each(&hash_child(vector), &hash_child(vector + length)));
+    add_rows(nodes, &own[coset], vector, 1)[0]
+}
+
+/// Returns `length` vectors of a level, from `start`. `nodes` are the compressions of their children,
+/// or `None` for leaves. A node is the hash of its row, that compression, or the compression of both.
+fn add_rows(
+    nodes: Option<Vec<Digest<PackedVal>>>,
+    columns: &[&[PackedVal]],
+    start: usize,
+    length: usize,
+) -> Vec<Digest<PackedVal>> {
+    match nodes {
+        None => hash_rows(columns, start, length),
+        Some(nodes) if columns.is_empty() => nodes,
+        Some(nodes) => compress_each(&nodes, &hash_rows(columns, start, length)),
+    }
+}
+
 /// Hashes the leaf block that starts at vector `start`, and then each ancestor whose other child is
-/// hashed, so that no thread waits. A node is the hash of its row, the compression of its children,
-/// or the compression of both.
+/// hashed, so that no thread waits.
 fn hash_path(levels: &[Level], columns: &[MatrixView], coset: usize, start: usize) {
     let mut children: Option<&Level> = None;
     for (level, columns) in levels.iter().zip(columns) {
@@ -184,11 +272,7 @@ fn hash_path(levels: &[Level], columns: &[MatrixView], coset: usize, start: usiz
             let left = &children.get_digests(coset, start)[..block_length];
             compress_each(left, children.get_digests(coset, start + level.length))
         });
-        let digests = match nodes {
-            None => hash_rows(row_columns, start, block_length),
-            Some(nodes) if row_columns.is_empty() => nodes,
-            Some(nodes) => compress_each(&nodes, &hash_rows(row_columns, start, block_length)),
-        };
+        let digests = add_rows(nodes, row_columns, start, block_length);
         block.digests.get_or_init(|| digests);
         children = Some(level);
     }

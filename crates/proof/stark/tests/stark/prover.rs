@@ -39,6 +39,12 @@ fn assert_matches_library(circuit: &Circuit) {
     let proof = pool.install(|| key.prove(&circuit.traces, &circuit.public_values)).unwrap();
     let serialized = postcard::to_allocvec(&proof).unwrap();
     assert!(serialized == postcard::to_allocvec(&expected).unwrap(), "the proofs differ");
+    let (tables, tree_top) = (circuit.tables.clone(), key.copy_tree_top());
+    let rebuilt =
+        ProvingKey::with_tree_top(tables, &circuit.log_heights, circuit.parameters, tree_top)
+            .unwrap();
+    let proof = pool.install(|| rebuilt.prove(&circuit.traces, &circuit.public_values)).unwrap();
+    assert!(serialized == postcard::to_allocvec(&proof).unwrap(), "a tree top changes the proof");
 
     let converted: BatchProof<LibraryConfig> = postcard::from_bytes(&serialized).unwrap();
     verify_batch(&config, &circuit.tables, &converted, &circuit.public_values, &data.common)

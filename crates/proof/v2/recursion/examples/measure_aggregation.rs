@@ -2,8 +2,8 @@
 //!
 //! Usage: `measure_aggregation [account_count] [size_class_index]`
 //!
-//! The first two steps over batches have one class. The others mix it with the next smaller class, in
-//! a new proportion each, and so build their proving key.
+//! The first two steps over batches have one class. The next two mix it with the next smaller class, and
+//! so build their proving key. The last three repeat those layouts, and build each key from its tree top.
 
 use std::error::Error;
 use std::time::Instant;
@@ -20,7 +20,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     let class_index = arguments.next().map_or(Ok(3_usize), |text| text.parse())?;
     let mut ledger = TestLedger::new(account_count, 1);
     let mut ranges = vec![measure("genesis", || Ok(ledger.prove_genesis()))?];
-    for smaller_count in [0, 0, 1, 2, 3] {
+    for smaller_count in [0, 0, 1, 2, 0, 1, 2] {
         let get_class_index = |slot| class_index.saturating_sub(usize::from(slot < smaller_count));
         let batches: Vec<_> = (0..MAX_STEP_BATCHES)
             .map(|slot| ledger.prove_next_batch(get_class_index(slot)))
