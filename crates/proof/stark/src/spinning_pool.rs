@@ -8,11 +8,11 @@
 //! The leader waits only for tasks that have started. A helper that is late or busy delays nothing.
 
 use std::cell::RefCell;
-use std::hint;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
+use std::{hint, thread};
 
 use parking_lot::{Condvar, Mutex, RwLock};
 use rayon::prelude::*;
@@ -20,6 +20,7 @@ use rayon::prelude::*;
 /// A thread that has polled for this long sleeps. The thread that it waits for was probably
 /// preempted, and the scheduler moves that one only to an idle core.
 const SPIN_TIMEOUT: Duration = Duration::from_micros(300);
+const UNKNOWN_CPU: usize = usize::MAX;
 
 thread_local! {
     static ROLE: RefCell<Role> = const { RefCell::new(Role::None) };
@@ -35,7 +36,6 @@ enum Role {
     Worker,
 }
 
-#[derive(Default)]
 struct SpinningThreadPool {
     /// `None` after the last step.
     step: RwLock<Option<Arc<Step>>>,
@@ -45,6 +45,8 @@ struct SpinningThreadPool {
     sleep_lock: Mutex<()>,
     step_published: Condvar,
     step_finished: Condvar,
+    /// By thread, the CPU on which it last polled or started on a step, or `UNKNOWN_CPU`.
+    cpus: Vec<AtomicUsize>,
 }
 
 struct Step {
@@ -76,7 +78,7 @@ unsafe impl Sync for TaskPointer {}
 ///
 /// `lead` must not call Rayon: the helpers hold their threads until it returns.
 pub fn run_with_spinning_pool<R: Send>(lead: impl FnOnce() -> R + Send) -> R {
-    let pool = Arc::new(SpinningThreadPool::default());
+    let pool = Arc::new(SpinningThreadPool::new(rayon::current_num_threads()));
     rayon::scope(|scope| {
         for thread_index in 1..rayon::current_num_threads() {
             let pool = &pool;
@@ -149,6 +151,17 @@ fn run_in_role<R>(role: Role, run: impl FnOnce() -> R) -> R {
 }
 
 impl SpinningThreadPool {
+    fn new(thread_count: usize) -> Self {
+        Self {
+            step: RwLock::default(),
+            version: AtomicUsize::default(),
+            sleep_lock: Mutex::default(),
+            step_published: Condvar::new(),
+            step_finished: Condvar::new(),
+            cpus: (0..thread_count).map(|_| AtomicUsize::new(UNKNOWN_CPU)).collect(),
+        }
+    }
+
     /// `run_task` must not unwind.
     fn run_step(&self, task_count: usize, run_task: &Task) {
         let thread_count = rayon::current_num_threads();
@@ -164,9 +177,10 @@ impl SpinningThreadPool {
             shares: (0..thread_count).map(create_share).collect(),
             pending_count: AtomicUsize::new(task_count),
         });
+        self.record_cpu(0);
         self.publish_step(Some(step.clone()));
         step.run_shares(0);
-        self.wait_until(&self.step_finished, || step.pending_count.load(Ordering::Acquire) == 0);
+        self.wait_until(0, &self.step_finished, || step.pending_count.load(Ordering::Acquire) == 0);
     }
 
     fn publish_step(&self, step: Option<Arc<Step>>) {
@@ -178,7 +192,7 @@ impl SpinningThreadPool {
     fn run_helper(&self, thread_index: usize) {
         let mut version = 0;
         loop {
-            self.wait_until(&self.step_published, || {
+            self.wait_until(thread_index, &self.step_published, || {
                 self.version.load(Ordering::Relaxed) != version
             });
             version = self.version.load(Ordering::Acquire);
@@ -190,15 +204,39 @@ impl SpinningThreadPool {
         }
     }
 
-    fn wait_until(&self, event: &Condvar, is_done: impl Fn() -> bool) {
+    fn wait_until(&self, thread_index: usize, event: &Condvar, is_done: impl Fn() -> bool) {
         let deadline = Instant::now() + SPIN_TIMEOUT;
         while !is_done() {
-            if Instant::now() < deadline {
-                hint::spin_loop();
-            } else {
+            if Instant::now() >= deadline {
                 event.wait_while(&mut self.sleep_lock.lock(), |()| !is_done());
+            } else if self.is_cpu_shared(thread_index) {
+                // Polling would delay a thread that has a task. A yield in any other case would give a
+                // whole time slice to a thread of lower priority (journal/prover-contention.md).
+                thread::yield_now();
+            } else {
+                hint::spin_loop();
             }
         }
+        self.record_cpu(thread_index);
+    }
+
+    /// Whether another thread of this pool last ran on the CPU of the calling one.
+    fn is_cpu_shared(&self, thread_index: usize) -> bool {
+        let cpu = self.record_cpu(thread_index);
+        let is_equal = |other: &&AtomicUsize| other.load(Ordering::Relaxed) == cpu;
+        cpu != UNKNOWN_CPU && self.cpus.iter().filter(is_equal).count() > 1
+    }
+
+    fn record_cpu(&self, thread_index: usize) -> usize {
+        #[cfg(target_os = "linux")]
+        let cpu = rustix::thread::sched_getcpu();
+        #[cfg(not(target_os = "linux"))]
+        let cpu = UNKNOWN_CPU;
+        // A store would take the cache line from every polling thread.
+        if self.cpus[thread_index].load(Ordering::Relaxed) != cpu {
+            self.cpus[thread_index].store(cpu, Ordering::Relaxed);
+        }
+        cpu
     }
 
     fn notify_threads(&self, event: &Condvar) {
