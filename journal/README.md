@@ -37,6 +37,9 @@ time. The current rules and figures are in [docs/](../docs), and [bugs/](bugs/RE
 - [The proof system of circuit 2](circuit-2.md)
 - [Tuning circuit 2 in the validator](circuit-2-tuning.md)
 - [The sumcheck prover's kernels and threads](sumcheck-speed.md)
+- [One permutation across the lanes of a register](single-permutation.md)
+- [Proving beside other threads](prover-contention.md)
+- [Keeping the top of a step key's tree](tree-tops.md)
 - [CPU time and overload on one machine](one-machine-cpu.md)
 - [Circuit 2 in the validator](circuit-selection.md)
 - [Recursion for circuit 2](recursion-2.md)
