@@ -26,6 +26,8 @@ time. The current rules and figures are in [docs/](../docs), and [bugs/](bugs/RE
 - [Pacing by the quorum, and less work for slow validators](pacing.md)
 - [Small batches while the quorum and aggregation keep up](batch-size.md)
 - [Broadcast of batches and proofs](broadcast.md)
+- [The prover broadcasts its own proof](prover-broadcast.md)
+- [Junk proofs, and the slowest validator](junk-proofs-and-slow-validators.md)
 - [Staying fast with a third of the validators cheating](adversary-defences.md), replaced by [replica-redesign.md](replica-redesign.md)
 - [Epochs](epochs.md)
 - [Repairing a ledger time that ran ahead](time-repair.md)

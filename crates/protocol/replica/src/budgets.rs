@@ -37,7 +37,6 @@ const MAX_SHARING_SIZE: u64 = 400;
 const REPEAT_WINDOW_MS: u64 = 1000;
 const REPEAT_FACTOR: u64 = 8;
 const MAX_REPEATED_PAUSE_MS: u64 = 60_000;
-const MAX_RESPONSE_DELAY_MS: u64 = 60_000;
 
 pub struct PeerBudgets {
     budgets: Vec<Budget>,
@@ -45,8 +44,6 @@ pub struct PeerBudgets {
     leader_weight: u64,
     leader_frame_burst: u64,
     burst_bytes: u64,
-    /// Until then, a response may answer a request of the replica that this one has replaced.
-    late_responses_until_ms: u64,
 }
 
 #[derive(Clone)]
@@ -90,20 +87,13 @@ impl PeerBudgets {
             leader_weight: MAX_LEADER_WEIGHT.min(1 + committee.max_faulty() as u64),
             leader_frame_burst: VOTES_PER_FRAME * TOTAL_LEADER_BURST_FRAMES / size,
             burst_bytes: TOTAL_UNSOLICITED_BURST_BYTES / sharing_size,
-            late_responses_until_ms: 0,
         }
     }
 
-    /// This replica continues from stored heights, so an earlier one may have sent requests.
-    pub fn expect_late_responses(&mut self, now: Time) {
-        self.late_responses_until_ms = now.monotonic_ms + MAX_RESPONSE_DELAY_MS;
-    }
-
-    /// The further bytes that a response counts for if its sender was never asked for anything. The burst
+    /// The further bytes that a response counts for if its sender was not asked for anything. The burst
     /// is for honest surprises, so the link pauses at once, for as long as the burst takes to refill.
-    pub fn get_response_penalty_bytes(&self, now: Time) -> usize {
-        let is_expected = now.monotonic_ms < self.late_responses_until_ms;
-        if is_expected { 0 } else { 2 * self.burst_bytes as usize }
+    pub fn get_response_penalty_bytes(&self) -> usize {
+        2 * self.burst_bytes as usize
     }
 
     /// Whether `peer` may get a batch, a proof or a finalized height. Charge it with [`Self::charge_reply`].

@@ -6,8 +6,8 @@ use silverbrook_simulator::{Circuit, ProverModel};
 use silverbrook_types::{ChangeError, Epoch, FinalityCertificate, MemberIndex};
 
 use super::*;
-use crate::budgets::PeerBudgets;
 use crate::job::{JobResult, Verdict};
+use crate::outbox::Outbox;
 use crate::{Context, Message, Output, Replica};
 
 const PEER: ValidatorIndex = ValidatorIndex(1);
@@ -39,20 +39,27 @@ fn is_peer_muted(send_inputs: impl FnOnce(&mut Replica, Time)) -> bool {
 }
 
 #[test]
-fn b4_first_response_of_a_peer_that_was_never_asked_pauses_it() {
-    let send_message =
-        |message: Message| is_peer_muted(|replica, now| replica.handle_message(now, PEER, message));
-    assert!(send_message(Message::Batches(Vec::new())));
-    assert!(!send_message(Message::LossReport));
+fn b4_first_unrequested_response_pauses_its_sender_except_soon_after_a_start() {
+    let send_message = |age_ms: u64, message: Message| {
+        is_peer_muted(|replica, _| {
+            [0, age_ms].into_iter().for_each(|now_ms| replica.handle_tick(create_time(now_ms)));
+            replica.handle_message(create_time(age_ms), PEER, message)
+        })
+    };
+    assert!(send_message(60_000, Message::Batches(Vec::new())));
+    assert!(!send_message(59_999, Message::Batches(Vec::new())));
+    assert!(!send_message(60_000, Message::LossReport));
 }
 
 #[test]
-fn b4_response_has_no_penalty_for_a_minute_after_a_restart() {
-    let mut budgets = PeerBudgets::new(&create_committee(400));
-    budgets.expect_late_responses(create_time(0));
-    let penalties =
-        [59_999, 60_000].map(|now_ms| budgets.get_response_penalty_bytes(create_time(now_ms)));
-    assert_eq!(penalties, [0, 1_000_000]);
+fn b4_request_entitles_a_peer_to_a_response_for_one_to_two_minutes() {
+    for (age_ms, expected) in [(60_000, true), (120_000, false)] {
+        let mut outbox = Outbox::new(&create_committee(4), ValidatorIndex(0), Height(0));
+        outbox.expire_requests(create_time(0));
+        outbox.send_request(vec![PEER], Message::HistoryRequest(Height(1)));
+        [60_000, age_ms].into_iter().for_each(|now_ms| outbox.expire_requests(create_time(now_ms)));
+        assert_eq!((outbox.has_asked(PEER), outbox.record_response(PEER)), (expected, expected));
+    }
 }
 
 #[test]
