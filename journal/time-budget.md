@@ -63,3 +63,8 @@ What a voter does in those 263 to 284 ms, per batch. Threads are measured by the
 | --- | --- | --- |
 | 133 crashed, 45 s | From 5 s after the onset, p50 481 and p99 744 ms. The slowest took 1.3 s, and no honest leader was replaced | The QC now takes 216 ms instead of 129, and the finality vote 51 instead of 23. One validator on a host that lost 1.8 vCPUs was last for half of the heights |
 | 300,000/s for 17 s | All saved, but p50 3.6 s and p99 18 s. The lightest member's p99 was 1.8 s, against 0.7 in the steady run | A typical transfer waits 1.8 s for a cut, 475 ms for the proof and 351 ms for a quorum to verify it. The slowest 1% wait 17.6 s **before their validator admits them**. Load hosts were 72% idle |
+
+## The second question
+
+Full batches of class 3, site collectors and the prover's broadcast each gained in the simulator, whose provers and steal differ from the real hosts. Do they gain together on 400 real
+validators, and which step is then the largest? Do junk proofs and collusion, which had not run there under the new leader rules, settle?
