@@ -68,3 +68,42 @@ What a voter does in those 263 to 284 ms, per batch. Threads are measured by the
 
 Full batches of class 3, site collectors and the prover's broadcast each gained in the simulator, whose provers and steal differ from the real hosts. Do they gain together on 400 real
 validators, and which step is then the largest? Do junk proofs and collusion, which had not run there under the new leader rules, settle?
+
+## Second table: commit 24d496e4, with the faster single permutation
+
+The same layout and method, one run for each case, and a replay that agreed. **These hosts had AVX-512, so the proving times are not comparable with the first table.** A 4-vCPU host
+lost a median of 0.11 vCPU, the 90th percentile 0.6 and the worst 1.8. The leader had 2 vCPUs in an inner site.
+
+**p50 fell to 272 ms, but p99 stayed at 619 ms**, or about 420 in a typical second. The limit on these hosts is about 195 ms, with a proof of 27 ms.
+
+| Step, ms | Typical | Slowest 1% |
+| --- | --- | --- |
+| Scheduled until its validator has it | 24 | 23 |
+| Until the cut | 64 | **270** |
+| Until the proof starts | 11 | 30 |
+| Proving | 41 | 60 |
+| Until a quorum has verified the proof | 40 | 42 |
+| Until a quorum has the QC and has signed | **36** | **165** |
+| Until the first certificate | 26 | 26 |
+| Until its validator has finalized | 25 | 37 |
+| Until the client has verified the receipt | 6 | 7 |
+
+| Stage | Half | 90% | Last | Long tail |
+| --- | --- | --- | --- | --- |
+| Has the batch | 29 (71) | 39 (82) | 126 (333) | 87 |
+| Has verified its proof | 82 (212) | 96 (225) | 261 (714) | 165 |
+| Has its QC | 119 (318) | 129 (329) | 279 (798) | 150 |
+| Has its finality certificate | 165 (364) | 174 (375) | 338 (821) | 164 |
+| Has finalized it | 173 (373) | 191 (388) | 471 (949) | 280 |
+
+The bottleneck moved twice:
+
+- **The median now waits for ordering.** The QC comes 37 ms after the proof, because a batch first waits for the running round.
+- **The tail is the leader's machine.** Its 4-vCPU host, shared with another validator, was 84% busy or stolen, against 52% for the median host. It received 9,275 forwards and 1,130 sums and certificates
+  a second. Per batch, its replica thread ran for 7.5 ms and waited 18 ms for a core, and its job threads waited 65 ms. Cuts and serial rounds both pass through it, so one pause there delays all: at second
+  23.6, four batches waited 300 to 470 ms for a QC, while their proofs were verified after 78 to 215. A shorter linger made this worse, since it raised the forwards from 6,094 a second.
+
+| Case | From 5 s after the onset | Slowest | Where the time went |
+| --- | --- | --- | --- |
+| 133 sending junk proofs | p50 669 ms, p99 1.96 s | 5.1 s | The QC takes 293 ms, and 975 at p99. Three validators on hosts that lost 1.7 to 2.0 vCPUs were last for half of the heights. No leader was replaced |
+| 133 colluding, with 2 faulty leaders | p50 557 ms, p99 2.09 s | 6.3 s | The faulty leaders kept their terms for about 3 and 2 s. In the last 20 s, each second's p99 was 0.63 to 0.96 s. No honest leader was replaced |

@@ -89,6 +89,14 @@ class GeneratedClientTest(unittest.TestCase):
         timeline = "".join(next_cursor.partition(".")[1:])
         feed = self.call_operation("get_feed", cursor=f"{saved.height}-0{timeline}")
         self.assertEqual(feed.entries[0].amount, str(amount))
+        position = f"{saved.height}-{feed.entries[0].index}{timeline}"
+        entry = self.call_operation("get_transfer", position=position)
+        self.assertEqual(entry, feed.entries[0])
+        receipt = self.call_operation("get_transfer_receipt", position=position)
+        self.assertIn(bytes.fromhex(saved.request_id), receipt.payload.read())
+        members = self.call_operation("list_members").members
+        names = sorted(member.name for member in members)
+        self.assertEqual(names[:2], ["Utility 0", "Utility 1"])
 
         body = import_module("generated.types").File(
             io.BytesIO(b"from,to,amount,reference\n0,2,5,PY-1\n")
