@@ -82,6 +82,7 @@ impl HistoryReader {
             return self.read_unproved_feed(member, query, None).await;
         }
         let limit = query.limit.unwrap_or(DEFAULT_PAGE_ENTRIES).clamp(1, MAX_PAGE_ENTRIES);
+        let verified_height = self.client.get_verified_height();
         let Some(proved) = self.read_proved_feed(member, cursor, limit).await? else {
             return self.read_unproved_feed(member, query, None).await;
         };
@@ -91,7 +92,8 @@ impl HistoryReader {
             return self.read_unproved_feed(member, query, Some(first_height.previous())).await;
         }
 
-        let is_current = page.is_caught_up && !self.client.find_newer_height(header).await;
+        // A cached proof may be older than a height that this client has verified since.
+        let is_current = page.is_caught_up && header.height >= verified_height && !self.client.find_newer_height(header).await;
         let height = query.to_height.or(is_current.then_some(header.height));
         let height = self.resolve_last_height(height).await?;
         let end = Cursor { height: header.height.min(height).next(), index: 0 }.max(cursor);

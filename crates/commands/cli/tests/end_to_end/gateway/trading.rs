@@ -140,6 +140,20 @@ fn load_through_the_gateway_matches_a_sequential_replay() {
 }
 
 #[test]
+fn feed_page_from_a_cached_proof_is_not_below_a_later_receipt() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let _devnet = workspace.start_devnet("--accounts 8");
+    let (_gateway, caller) = start_gateway(&workspace, CREATE);
+    caller.wait_until_ready();
+    let transfer = json!({ "from": 0, "to": 1, "amount": "1" });
+    caller.post_json("/v1/transfers", "first", json!({ "transfers": vec![&transfer; 35] }));
+    let cursor = caller.get_json("/v1/feed?limit=10")["next_cursor"].take();
+    let receipt = caller.post_json("/v1/transfers", "second", json!({ "transfers": [transfer] }));
+    let page = caller.get_json(&format!("/v1/feed?limit=10&cursor={}", cursor.as_str().unwrap()));
+    assert!(page["height"].as_u64() >= Some(receipt["height"].as_u64().unwrap()), "{page}");
+}
+
+#[test]
 fn feed_pages_within_one_batch_need_no_second_download() {
     let (_machine, workspace) = (lock_machine(), Workspace::new());
     let devnet = workspace.start_devnet("--accounts 8");
