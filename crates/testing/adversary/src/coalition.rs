@@ -64,6 +64,8 @@ define_parameters! {
     withholds_answers: [1],
     /// They publish the fastest warm prover, and this leader timeout and batch interval.
     claimed_timeout_ms: [1, 60_000],
+    /// They publish this time for a check of a proof, so that more honest validators trail.
+    claimed_check_ms: [1],
     /// Under an honest leader, each delivers this many proofs on time...
     undelayed_proof_count: [1, 3, 10],
     /// ...and the others this late.

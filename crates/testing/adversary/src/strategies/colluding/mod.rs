@@ -178,6 +178,11 @@ impl Strategy for Colluding {
         self.requester.record_sent_message(&message);
         let parameters = self.coalition.parameters;
         if let Message::Status { status, .. } = &mut message
+            && let Ok(claimed_ms) = (parameters.claimed_check_ms as u32).try_into()
+        {
+            status.check_delay_ms = Some(claimed_ms);
+        }
+        if let Message::Status { status, .. } = &mut message
             && parameters.claimed_timeout_ms > 0
         {
             let claimed_ms = parameters.claimed_timeout_ms as u32;
