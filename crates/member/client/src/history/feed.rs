@@ -93,7 +93,9 @@ impl HistoryReader {
         }
 
         // A cached proof may be older than a height that this client has verified since.
-        let is_current = page.is_caught_up && header.height >= verified_height && !self.client.find_newer_height(header).await;
+        let is_current = page.is_caught_up
+            && header.height >= verified_height
+            && !self.client.find_newer_height(header).await;
         let height = query.to_height.or(is_current.then_some(header.height));
         let height = self.resolve_last_height(height).await?;
         let end = Cursor { height: header.height.min(height).next(), index: 0 }.max(cursor);
