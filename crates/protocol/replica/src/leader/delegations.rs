@@ -119,6 +119,8 @@ impl Delegations {
                 pending.proved_ms.is_some_and(|time_ms| now.since(time_ms) >= grace_ms);
             is_overtaken && !pending.has_answered
                 || Some(pending.prover) == failed_prover
+                // Otherwise the timeouts of several faulty provers would add up.
+                || failed_prover.is_some() && pending.proved_ms.is_some()
                 || !is_usable(pending.prover)
         });
         expired.map(|(height, _)| height).collect()

@@ -55,7 +55,7 @@ fn b6_leader_broadcasts_the_proof_of_a_retry() {
 }
 
 #[test]
-fn b6_timeout_starts_once_the_batch_is_ordered_and_the_lowest_and_affects_only_its_prover() {
+fn b6_timeout_starts_once_the_batch_is_ordered_and_the_lowest_and_suspends_only_its_prover() {
     let mut delegations = Delegations::new(PacingTuning::default());
     assert!(delegate_and_prove(&mut delegations, 0, 1, PROVER));
     assert!(delegate_and_prove(&mut delegations, 0, 2, OTHER_PROVER));
@@ -63,11 +63,11 @@ fn b6_timeout_starts_once_the_batch_is_ordered_and_the_lowest_and_affects_only_i
     for (now_ms, ordered_height) in [(0, 0), (500, 3), (749, 3)] {
         assert_eq!(take_expired(&mut delegations, now_ms, 0, ordered_height), [0; 0]);
     }
-    assert_eq!(take_expired(&mut delegations, 750, 0, 3), [1, 3]);
+    assert_eq!(take_expired(&mut delegations, 750, 0, 3), [1, 2, 3]);
     assert!(!delegate_and_prove(&mut delegations, 750, 4, PROVER));
     assert!(delegate_and_prove(&mut delegations, 750, 5, OTHER_PROVER));
-    for (now_ms, expected) in [(900, &[][..]), (1149, &[]), (1150, &[2, 5])] {
-        assert_eq!(take_expired(&mut delegations, now_ms, 1, 3), expected);
+    for (now_ms, expected) in [(900, &[][..]), (1149, &[]), (1150, &[5])] {
+        assert_eq!(take_expired(&mut delegations, now_ms, 4, 5), expected);
     }
 }
 
