@@ -20,6 +20,8 @@ pub struct BatchPolicy {
     last_cut_ms: Option<u64>,
     /// The time until which the batches so far have used up the rate of full ones.
     paced_until_ms: u64,
+    /// The same for the rate of one batch per batch interval, at most a burst ahead.
+    interval_paced_until_ms: u64,
     /// This leader's batches without a certificate, lowest first.
     pending: VecDeque<PendingBatch>,
     /// The moving average of the time from a proof's broadcast to its certificate.
@@ -117,6 +119,9 @@ impl BatchPolicy {
 
     pub fn record_cut(&mut self, now: Time, input: PolicyInput) {
         self.last_cut_ms = Some(now.monotonic_ms);
+        let interval_ms = input.settings.batch_interval_ms;
+        self.interval_paced_until_ms = (self.interval_paced_until_ms.max(now.monotonic_ms) + interval_ms)
+            .min(now.monotonic_ms + self.tuning.burst_count * interval_ms);
         self.paced_until_ms =
             self.paced_until_ms.max(now.monotonic_ms) + self.get_full_interval_ms(input);
     }
@@ -182,6 +187,12 @@ impl BatchPolicy {
         if let Some(last_ms) = self.last_cut_ms.filter(|_| !self.is_full(input.waiting_count)) {
             let interval_ms = input.settings.batch_interval_ms.max(full_interval_ms);
             delay_ms = interval_ms.saturating_sub(now.since(last_ms));
+            // On a lightly loaded ledger only the mean rate of batches costs anything.
+            if input.finalized_height == input.tip_height {
+                let debt_ms = self.interval_paced_until_ms.saturating_sub(now.monotonic_ms);
+                let max_debt_ms = self.tuning.burst_count.saturating_sub(1) * input.settings.batch_interval_ms;
+                delay_ms = delay_ms.min(debt_ms.saturating_sub(max_debt_ms));
+            }
         }
         let burst_count =
             self.tuning.burst_count.saturating_sub(debt_ms.div_ceil(full_interval_ms));

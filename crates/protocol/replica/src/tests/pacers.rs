@@ -98,6 +98,18 @@ fn o5_batches_are_small_and_frequent_only_while_the_quorum_keeps_up() {
 }
 
 #[test]
+fn o5_ledger_without_an_unfinalized_batch_keeps_only_the_mean_interval() {
+    let mut policy = BatchPolicy::new(&Config::default());
+    let input = PolicyInput { finalized_height: Height(1000), ..create_input(1) };
+    let is_cut = |&time_ms: &u64| {
+        let is_due = matches!(policy.get_permit(create_time(time_ms), input), Permit::Now { .. });
+        is_due.then(|| policy.record_cut(create_time(time_ms), input)).is_some()
+    };
+    let times_ms: Vec<_> = (0..200).step_by(10).chain(1000..1002).filter(is_cut).collect();
+    assert_eq!(times_ms, [0, 10, 20, 30, 60, 120, 180, 1000, 1001]);
+}
+
+#[test]
 fn o5_expensive_requests_lower_the_length_of_a_full_batch_only_briefly() {
     let mut policy = BatchPolicy::new(&Config::default());
     policy.record_batch(Height(1), 500, Some(500));
