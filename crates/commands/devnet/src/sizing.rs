@@ -16,8 +16,11 @@ const MIN_POOL_SIZE: usize = 3;
 /// A host that needs a long batch interval also takes longer for each batch.
 const INTERVALS_PER_TIMEOUT: u64 = 11;
 const CORES_PER_PROVER: usize = 8;
-/// With 16 threads each, the provers of a 32-core host were slower than with 8, and used more CPU.
 const MAX_PROVER_THREADS: usize = 8;
+/// Validators on one host take turns to prove, and cannot pause each other's aggregation. If each has
+/// `MAX_PROVER_THREADS` cores, this split lowers p99 by an eighth (journal/batch-size.md).
+const SHARED_HOST_PROVER_THREADS: usize = 12;
+const SHARED_HOST_AGGREGATOR_THREADS: usize = 6;
 
 /// Machines of equal size, with the validators spread evenly over them.
 #[derive(Clone, Copy, Debug)]
@@ -58,6 +61,10 @@ impl Hardware {
         let prover_threads = prover_threads.clamp(1, cores_per_host.min(MAX_PROVER_THREADS));
         let service_threads = (cores_per_host / validators_per_host).clamp(1, 4);
         config.threads.prover = Some(prover_threads);
+        if validators_per_host > 1 && cores_per_host >= MAX_PROVER_THREADS * validators_per_host {
+            config.threads.prover = Some(SHARED_HOST_PROVER_THREADS);
+            config.threads.aggregator = Some(SHARED_HOST_AGGREGATOR_THREADS);
+        }
         config.threads.job = Some(service_threads);
         config.threads.io = Some(service_threads);
 
@@ -93,7 +100,9 @@ impl SizingOverrides {
         replica.batch_interval_ms = self.batch_interval_ms.unwrap_or(replica.batch_interval_ms);
         replica.max_unproved_batches =
             self.max_unproved_batches.unwrap_or(replica.max_unproved_batches);
-        config.threads.prover = self.prover_threads.map(usize::from).or(config.threads.prover);
+        if let Some(count) = self.prover_threads {
+            (config.threads.prover, config.threads.aggregator) = (Some(count.into()), None);
+        }
         let mut table = toml::Table::try_from(&*config)?;
         for assignment in &self.assignments {
             merge_tables(&mut table, assignment);
@@ -110,6 +119,27 @@ fn merge_tables(target: &mut toml::Table, source: &toml::Table) {
                 merge_tables(target, source)
             }
             _ => _ = target.insert(key.clone(), value.clone()),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_host_with_eight_cores_per_validator_keeps_the_default_interval() {
+        for (cores_per_host, host_count, expected) in [
+            (32, 1, (60, Some(12), Some(6))),
+            (16, 1, (198, Some(8), None)),
+            (8, 4, (60, Some(8), None)),
+        ] {
+            let text = "data_dir = 'a'\nkey_file = 'b'\ngenesis_file = 'c'\naccounts_file = 'd'\n\
+                        api_listen = '127.0.0.1:1'\npeer_listen = '127.0.0.1:2'\npeers = []";
+            let mut config: NodeConfig = toml::from_str(text).unwrap();
+            Hardware { cores_per_host, host_count, validator_count: 4 }.size_config(&mut config);
+            let NodeConfig { replica, threads, .. } = config;
+            assert_eq!((replica.batch_interval_ms, threads.prover, threads.aggregator), expected);
         }
     }
 }

@@ -71,6 +71,8 @@ pub struct AccessConfig {
 pub struct ThreadConfig {
     /// Proving threads, which exist only while the validator proves. Default: all cores.
     pub prover: Option<usize>,
+    /// Threads of an aggregation job. Default: as many as `prover`.
+    pub aggregator: Option<usize>,
     /// Heights proved at once, each on its own `prover` threads. Default: 2.
     pub concurrent_proofs: Option<usize>,
     /// Threads that check signatures, shards and proofs. Default: all cores, at most 4.
@@ -155,6 +157,10 @@ impl AdvertiseConfig {
 impl ThreadConfig {
     pub(crate) fn get_prover_count(self) -> usize {
         resolve_thread_count(self.prover, usize::MAX)
+    }
+
+    pub(crate) fn get_aggregator_count(self) -> usize {
+        resolve_thread_count(self.aggregator.or(self.prover), usize::MAX)
     }
 
     pub(crate) fn get_concurrent_proofs(self) -> usize {

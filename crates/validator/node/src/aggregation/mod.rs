@@ -319,7 +319,7 @@ impl Service {
         let Handles { supervisor, config, .. } = &*self.handles;
         let priority = if job.is_urgent { Priority::Proving } else { Priority::Aggregating };
         let pool =
-            supervisor.build_pool("aggregator", priority, config.threads.get_prover_count())?;
+            supervisor.build_pool("aggregator", priority, config.threads.get_aggregator_count())?;
         if !job.is_urgent {
             let deadline = Instant::now() + Duration::from_millis(job.max_pause_ms);
             pool.spawn_broadcast(move |_| set_preemptible_until(deadline));
