@@ -33,6 +33,9 @@ In the one seed that lost, the leader alternated between the two rules. With 16 
 Timing a certificate from its proof also misses a leader that is short of CPU time: in the test of stability with small requests, its steady p99 was 1.8 s.
 So the mean time from the cut counts too, up to 300 ms. The real test bed's is 235 ms with class 4.
 
+With uniform keys class 3 holds 860 transfers, so 30,000/s needs 35 batches a second. A simulated leader with `--weight 4` earned them, saturated within
+16 batches, and had a p99 of 1.9 s instead of 0.6. A leader now starts small batches only if the load takes at least 36 ms to fill one.
+
 `batch_interval_ms` stays at 60, so a ledger that upgrades needs no new setting, and a light load makes no more batches than before.
 
 ## A small ledger must afford the aggregation
@@ -53,3 +56,39 @@ Otherwise it keeps the earlier rule exactly. Slowing its full batches further st
 | The lag alone | It shows a shortage 15 s late, as above. Kept only as a backstop |
 | The time of its steps | Unknown at the start, inflated by the first step's page faults, and by the pauses that frequent batches cause |
 | Its hashing speed, as the fastest of 200 samples of 20 to 30 µs | **Chosen.** Poseidon2 is 60% of a step, and a busy machine barely changes the result |
+
+The estimate is 6 million permutations a batch: 255 core-ms on an AMD EPYC with AVX-512 IFMA, and 680 on the one with AVX2. Four validators with 8 threads may spend 360.
+**Small batches on one machine were never timed on the faster processor,** because no idle one was available.
+
+## What else helps on the slower machine
+
+The same load, with class 4 every 100 ms. Each figure is one run, and the host withheld under 0.2 cores.
+
+| Change | p99, ms | Median proof, ms | Verdict |
+| --- | --- | --- | --- |
+| None: 8 threads for proofs and for steps | 266, 254, 245 | 85 to 91 | |
+| Steps under `SCHED_IDLE`; also with a linger of 2 ms | 254; 268 | 98; 105 | No gain while cores are spare |
+| That, with 2 threads for execution | 258 | 99 | Execution takes 7.4 ms instead of 5.4 |
+| That policy, and an interval of 80 ms | 236, 247 | 95 | 20 cores instead of 16. Rejected |
+| 12 threads for both | 260 | 72 | Steps disturb more proofs |
+| 12 for proofs, 4 for steps | 222, 212 | 69 to 72 | Too little slack: the lag reached 18 s |
+| 16 and 4 | 215 | 63 | One more core for little |
+| **12 and 6** | 209, 219 | 66 to 68 | **Chosen** for `devnet`, with 8 cores per validator. The genesis proof raised the lag to 8 and 17 s |
+
+Half of the earlier p99 is out of reach there. The wait for a cut and the proof alone take 170 ms, and only cheaper aggregation would shorten them.
+
+## A lightly loaded ledger
+
+Aggregation depends on the mean rate of batches, not on their spacing. So once every batch is finalized, the leader may cut up to 4 early. Below about
+5 requests a second, a transfer then waits for no interval. At 100/s the mean rate is the limit, and nothing changes. This gain was not timed.
+
+Lazier partial steps were not built. At 100/s, 251 batches took 28 jobs, of which 25 are full leaves, so at most a tenth of the steps could be saved.
+A shorter interval at that load would cost CPU time in proportion: aggregation is 7 of its 8 cores.
+
+## Fsyncs
+
+The writer woke on the first record of a vote, so the others could wait for a second fsync. It now gets them together. That saves up to one fsync before each of
+the two votes, which takes 1 ms on that machine and 4 ms on the test bed. It was not timed alone.
+
+The proof's and the batch's fsyncs before a receipt stay in series. Overlapping them would save 1 to 5 ms, but a power loss could then leave a finalized height
+whose proof is on no validator, and peers cannot finalize it until it is proved again. A proposal still waits for its safety record.

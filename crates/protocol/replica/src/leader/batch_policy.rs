@@ -18,6 +18,10 @@ pub struct BatchPolicy {
     /// An estimate of the operations that fit in the preferred work. A batch with that many is full.
     full_count: usize,
     last_cut_ms: Option<u64>,
+    /// The time between the last two cuts.
+    last_interval_ms: u64,
+    /// The moving average of the time in which a small batch fills, or a lower bound.
+    fill_ms: u64,
     /// The time until which the batches so far have used up the rate of full ones.
     paced_until_ms: u64,
     /// The same for the rate of one batch per batch interval, at most a burst ahead.
@@ -118,6 +122,7 @@ impl BatchPolicy {
     }
 
     pub fn record_cut(&mut self, now: Time, input: PolicyInput) {
+        self.last_interval_ms = self.last_cut_ms.map_or(0, |last_ms| now.since(last_ms));
         self.last_cut_ms = Some(now.monotonic_ms);
         let interval_ms = input.settings.batch_interval_ms;
         self.interval_paced_until_ms = (self.interval_paced_until_ms.max(now.monotonic_ms) + interval_ms)
@@ -147,6 +152,14 @@ impl BatchPolicy {
         });
     }
 
+    /// `small_count` is `None` if the last batch was small.
+    pub fn record_fill_time(&mut self, operation_count: usize, small_count: Option<usize>) {
+        let sample_ms = small_count.map_or(self.last_interval_ms, |count| {
+            self.last_interval_ms * count as u64 / operation_count.max(1) as u64
+        });
+        self.fill_ms = update_delay_average(self.fill_ms, sample_ms);
+    }
+
     pub fn record_proof(&mut self, now: Time, height: Height) {
         if let Some(batch) = self.pending.iter_mut().find(|batch| batch.height == height) {
             batch.proof_ms.get_or_insert(now.monotonic_ms);
@@ -164,7 +177,11 @@ impl BatchPolicy {
                     update_delay_average(self.batch_time_ms, now.since(batch.cut_ms));
                 let max_ms =
                     self.get_latency_ms(settings) * self.tuning.timely_batch_permille / 1000;
-                let is_timely = self.batch_time_ms <= max_ms && !self.is_congested(settings);
+                // Small batches that barely carry the load would gain nothing, at the highest cost.
+                let min_fill_ms = settings.full_batch_interval_ms * self.tuning.min_fill_percent / 100;
+                let is_timely = self.batch_time_ms <= max_ms
+                    && !self.is_congested(settings)
+                    && (self.is_keeping_up() || self.fill_ms >= min_fill_ms);
                 self.set_timely_count(if is_timely { self.timely_count + 1 } else { 0 });
             }
         }

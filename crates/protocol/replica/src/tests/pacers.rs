@@ -71,6 +71,25 @@ fn o5_slow_voter_makes_batches_rarer_and_larger_up_to_a_limit() {
     }
 }
 
+/// Cuts 1,800 operations every 60 ms until 840 ms, of which a small batch holds `small_count`.
+fn cut_steadily(policy: &mut BatchPolicy, small_count: usize) {
+    for time_ms in (0..=840).step_by(60) {
+        policy.record_cut(create_time(time_ms), create_input(1800));
+        policy.record_fill_time(1800, Some(small_count));
+    }
+}
+
+#[test]
+fn o5_batches_stay_large_if_small_ones_would_barely_carry_the_load() {
+    let capacity = ProverCapacity { max_work_ms: 500, idle_count: 8 };
+    for (small_count, expected) in [(1260, None), (860, Some(125))] {
+        let mut policy = BatchPolicy::new(&Config::default());
+        cut_steadily(&mut policy, small_count);
+        finalize_batches(&mut policy, 1000, 1..40, 100);
+        assert_eq!(policy.choose_size(create_input(10), 1, capacity).preferred_work_ms, expected);
+    }
+}
+
 #[test]
 fn o5_batches_are_small_and_frequent_only_while_the_quorum_keeps_up() {
     let capacity = ProverCapacity { max_work_ms: 500, idle_count: 8 };
@@ -80,7 +99,7 @@ fn o5_batches_are_small_and_frequent_only_while_the_quorum_keeps_up() {
     };
     for cause in ["backlog", "aggregation", "votes", "proofs"] {
         let mut policy = BatchPolicy::new(&Config::default());
-        policy.record_cut(create_time(800), create_input(10));
+        cut_steadily(&mut policy, 1260);
         finalize_batches(&mut policy, 1000, 1..16, 100);
         assert_eq!(get_size(&policy), (Some(125), 3000));
         finalize_batches(&mut policy, 1000, 16..17, 100);
