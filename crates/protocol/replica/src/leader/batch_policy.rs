@@ -125,7 +125,8 @@ impl BatchPolicy {
         self.last_interval_ms = self.last_cut_ms.map_or(0, |last_ms| now.since(last_ms));
         self.last_cut_ms = Some(now.monotonic_ms);
         let interval_ms = input.settings.batch_interval_ms;
-        self.interval_paced_until_ms = (self.interval_paced_until_ms.max(now.monotonic_ms) + interval_ms)
+        self.interval_paced_until_ms = (self.interval_paced_until_ms.max(now.monotonic_ms)
+            + interval_ms)
             .min(now.monotonic_ms + self.tuning.burst_count * interval_ms);
         self.paced_until_ms =
             self.paced_until_ms.max(now.monotonic_ms) + self.get_full_interval_ms(input);
@@ -178,7 +179,8 @@ impl BatchPolicy {
                 let max_ms =
                     self.get_latency_ms(settings) * self.tuning.timely_batch_permille / 1000;
                 // Small batches that barely carry the load would gain nothing, at the highest cost.
-                let min_fill_ms = settings.full_batch_interval_ms * self.tuning.min_fill_percent / 100;
+                let min_fill_ms =
+                    settings.full_batch_interval_ms * self.tuning.min_fill_percent / 100;
                 let is_timely = self.batch_time_ms <= max_ms
                     && !self.is_congested(settings)
                     && (self.is_keeping_up() || self.fill_ms >= min_fill_ms);
@@ -207,7 +209,8 @@ impl BatchPolicy {
             // On a lightly loaded ledger only the mean rate of batches costs anything.
             if input.finalized_height == input.tip_height {
                 let debt_ms = self.interval_paced_until_ms.saturating_sub(now.monotonic_ms);
-                let max_debt_ms = self.tuning.burst_count.saturating_sub(1) * input.settings.batch_interval_ms;
+                let max_debt_ms =
+                    self.tuning.burst_count.saturating_sub(1) * input.settings.batch_interval_ms;
                 delay_ms = delay_ms.min(debt_ms.saturating_sub(max_debt_ms));
             }
         }
