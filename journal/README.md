@@ -65,6 +65,7 @@ time. The current rules and figures are in [docs/](../docs), and [bugs/](bugs/RE
 - [Health that counts voters](health-reports.md)
 - [Memory and CPU of a validator that is not proving](validator-cost.md)
 - [The cost of a vote](vote-cost.md)
+- [Site collectors](site-collectors.md)
 - [The cost of a request and of a call](request-cost.md)
 - [Restarting a validator](restart.md)
 - [A restart from signed inputs](disaster-recovery.md)
