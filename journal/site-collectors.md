@@ -38,6 +38,9 @@ A busy leader reads one frame of each peer in turn, so 400 repeats overtake one 
 A grace period of 250 ms cut that to 3. But then a faulty collector kept its role by sending true sums 300 ms late, which had the honest leader replaced on 3 of 3 seeds.
 A collector that delays one vote cannot be told from a slow voter. So lateness alone now causes a draw, which blames nobody.
 
+**Draws whenever certificates are overdue.** With real stragglers they put small machines to work for nothing. Under collusion with steal they gave 1,152 / 2,317 instead of 958 / 1,542, and 2,169 / 4,758 instead of 1,495 / 3,641.
+Excusing the collectors by the published response delays, unless a whole quorum repeated its votes, still caused draws on both seeds. Now there is none while only a quorum votes: the absent validators are then the faulty ones.
+
 **Trusting claimed threads.** With 133 false claims among 154, both collectors of a part are faulty 74% of the time. After a draw, two of three are chosen at random, and all are faulty 10% of the time.
 
 **The last vote.** A collector that completes a quorum with a vote of its own part drops the round before its next sum. Without a spare validator, the others then waited for the leader. It now sends them the certificate.

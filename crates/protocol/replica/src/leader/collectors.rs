@@ -23,6 +23,7 @@ const MAX_PART_SIZE: usize = 128;
 /// The sites with a smaller share of the validators count as one, or are left to the leader.
 const MAX_SITE_COUNT: usize = MAX_PART_COUNT / 2;
 const REVIEW_INTERVAL_MS: u64 = 250;
+const VOTER_WINDOW_MS: u64 = 750;
 /// A collector has failed once its last sum is this many certified heights and this long ago.
 const MAX_SILENT_HEIGHT_COUNT: u32 = 4;
 const MAX_SILENCE_MS: u64 = 400;
@@ -59,8 +60,10 @@ pub struct CollectorSelector {
     plan: CollectorPlan,
     records: BTreeMap<ValidatorIndex, CollectorRecord>,
     failure_times_ms: BTreeMap<ValidatorIndex, u64>,
-    /// The validators that have voted in this term.
+    /// The validators that have voted in this window or the previous one, and those of this one.
     voters: SignerSet,
+    window_voters: SignerSet,
+    window_timer: Throttle,
     /// The voters that have asked for the leader's own proposals and certificates.
     unserved: SignerSet,
     /// By [`VoteKind`]: the time of the last certificate, and the balance of overdue time.
@@ -91,6 +94,8 @@ impl CollectorSelector {
             records: BTreeMap::new(),
             failure_times_ms: BTreeMap::new(),
             voters: SignerSet::default(),
+            window_voters: SignerSet::default(),
+            window_timer: Throttle::default(),
             unserved: SignerSet::default(),
             overdue_timers_ms: Default::default(),
             last_draw_ms: None,
@@ -118,8 +123,12 @@ impl CollectorSelector {
         self.plan.iterate_collectors().chain(voters).collect()
     }
 
-    pub fn record_vote(&mut self, voter: ValidatorIndex) {
+    pub fn record_vote(&mut self, now: Time, voter: ValidatorIndex) {
+        if self.window_timer.try_acquire(now, VOTER_WINDOW_MS) {
+            self.voters = std::mem::take(&mut self.window_voters);
+        }
         self.voters.insert(voter);
+        self.window_voters.insert(voter);
     }
 
     pub fn record_sums(&mut self, now: Time, collector: ValidatorIndex) {
@@ -140,18 +149,14 @@ impl CollectorSelector {
     }
 
     /// A round or a height has its certificate. It `is_overdue` if the leader has had to repeat its
-    /// proposal or its vote. If only a quorum is usable, the faulty validators are gone.
-    pub fn record_certificate(
-        &mut self,
-        now: Time,
-        kind: VoteKind,
-        is_overdue: bool,
-        usable_count: usize,
-    ) {
+    /// proposal or its vote. If only a quorum votes, the absent validators are the faulty ones, and
+    /// do not collect. A draw would then only give work to small machines that the quorum needs.
+    pub fn record_certificate(&mut self, now: Time, kind: VoteKind, is_overdue: bool) {
         let (last_ms, balance_ms) = &mut self.overdue_timers_ms[kind as usize];
         let sample_ms = now.since(std::mem::replace(last_ms, now.monotonic_ms)).min(MAX_SAMPLE_MS);
         let is_settled = self.last_draw_ms.is_none_or(|draw_ms| now.since(draw_ms) >= HANDOVER_MS);
-        *balance_ms = match is_overdue && is_settled && usable_count > self.committee.quorum() {
+        let has_spare_voter = self.voters.count_signers() > self.committee.quorum();
+        *balance_ms = match is_overdue && is_settled && has_spare_voter {
             true => *balance_ms + sample_ms,
             false => balance_ms.saturating_sub(sample_ms),
         };

@@ -28,7 +28,11 @@ impl LeaderState {
         if previous_round == round {
             self.repeated_round = round;
         } else {
-            self.record_delay(view, VoteKind::Ordering, self.repeated_round == previous_round);
+            self.collectors.record_certificate(
+                view.now,
+                VoteKind::Ordering,
+                self.repeated_round == previous_round,
+            );
         }
         match self.repeated_round == round || message.certificates.timeout.is_some() {
             true => Recipients::Peers,
@@ -72,7 +76,7 @@ impl LeaderState {
 
     /// Rule O6. The votes are not yet verified.
     pub fn record_votes(&mut self, view: &View, voters: &[ValidatorIndex], round: Round) {
-        voters.iter().for_each(|&voter| self.collectors.record_vote(voter));
+        voters.iter().for_each(|&voter| self.collectors.record_vote(view.now, voter));
         if round != view.consensus.get_round() {
             return;
         }
@@ -83,6 +87,10 @@ impl LeaderState {
             self.slow_voters.start_round(round, &signers);
         }
         voters.iter().for_each(|&voter| self.slow_voters.record_vote(view.now, voter));
+    }
+
+    pub fn record_finality_vote(&mut self, now: Time, voter: ValidatorIndex) {
+        self.collectors.record_vote(now, voter);
     }
 
     pub fn record_sums(&mut self, view: &View, collector: ValidatorIndex, sums: &VoteSums) {
@@ -100,11 +108,6 @@ impl LeaderState {
         tracing::debug!(%height, "certified a height");
         self.policy.record_finality(view.now, height, view.settings);
         self.collectors.record_certified_height(view.now);
-        self.record_delay(view, VoteKind::Finality, is_overdue);
-    }
-
-    fn record_delay(&mut self, view: &View, kind: VoteKind, is_overdue: bool) {
-        let usable_count = view.peers.usable().as_slice().len() + 1;
-        self.collectors.record_certificate(view.now, kind, is_overdue, usable_count);
+        self.collectors.record_certificate(view.now, VoteKind::Finality, is_overdue);
     }
 }

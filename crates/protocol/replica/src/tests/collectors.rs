@@ -50,13 +50,15 @@ impl Fixture {
     fn list_changes_ms(
         &mut self,
         end_ms: u64,
-        usable_count: usize,
+        voter_count: u16,
         is_overdue: fn(u64) -> bool,
     ) -> Vec<u64> {
         let mut changes_ms = Vec::new();
         while self.now_ms < end_ms {
             let (now, is_overdue) = (create_time(self.now_ms), is_overdue(self.now_ms));
-            self.selector.record_certificate(now, VoteKind::Finality, is_overdue, usable_count);
+            (0..voter_count)
+                .for_each(|index| self.selector.record_vote(now, ValidatorIndex(index)));
+            self.selector.record_certificate(now, VoteKind::Finality, is_overdue);
             changes_ms.extend(self.review_plan(0).then_some(self.now_ms));
             self.now_ms += 50;
         }
@@ -112,7 +114,7 @@ fn f5_small_sites_form_one_part_unless_they_are_few_enough_for_the_leader() {
 #[test]
 fn f5_voter_with_a_small_machine_precedes_a_large_machine_that_abstains() {
     let mut fixture = Fixture::new(100);
-    (24..100).for_each(|index| fixture.selector.record_vote(ValidatorIndex(index)));
+    (24..100).for_each(|index| fixture.selector.record_vote(create_time(0), ValidatorIndex(index)));
     fixture.review_plan(0);
     assert!(fixture.selector.plan().iterate_collectors().all(|index| index.0 >= 24));
 }
@@ -157,9 +159,10 @@ fn f5_overdue_certificates_cause_four_draws_a_minute_of_mostly_small_machines() 
 }
 
 #[test]
-fn f5_occasional_delays_and_delays_without_a_spare_validator_cause_no_draw() {
+fn f5_occasional_delays_and_delays_without_a_spare_voter_cause_no_draw() {
     let mut fixture = Fixture::create_delegating();
     assert_eq!(fixture.list_changes_ms(10_000, 100, |now_ms| now_ms % 1000 < 500), [0; 0]);
+    assert_eq!(fixture.list_changes_ms(11_500, 67, |_| false), [0; 0]);
     assert_eq!(fixture.list_changes_ms(20_000, 67, |_| true), [0; 0]);
 }
 
