@@ -11,7 +11,14 @@ The leader handled two frames per validator and round, and with 1,024 validators
 
 [Rule F5](../docs/protocol.md#finality). Each pair of columns differs only in that rule. The command is `case steady --linger-ms 50 --library-clients --stages`, with `--requests`.
 
-RESULTS
+| Case | Before | After |
+| --- | --- | --- |
+| Batches every 60 ms, 2,500 requests a second | 357 / 466 | 339 / 438 |
+| The same with 7,500 | 420 / 539 | 388 / 505 |
+| Batches of class 3 and the prover's broadcast, 2,500 requests a second, two seeds | 303 / 387; 299 / 403 | 292 / 372; 289 / 371 |
+| The same with 1,024 validators and 1,000 requests a second, one seed | Not run | 312 / 398, and no leader replaced |
+
+The first two rows ran an early version, on one seed.
 
 The gain is in the last stage: a certificate reaches the member's validator 9 ms sooner on average, and about 15 at p99. The first certificate anywhere comes up to 5 ms later,
 because a sum waits for its interval and is verified. Both votes landed together, since they share all code.
