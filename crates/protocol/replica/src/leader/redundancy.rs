@@ -36,6 +36,14 @@ impl RedundancyController {
         self.start_period(now, self.tuning.loss_memory_ms);
     }
 
+    /// Absent validators are not chosen as relays. If they are nearly all that may be faulty, the light code suffices.
+    pub fn observe_absence(&mut self, now: Time, absent_count: usize, max_faulty: usize) {
+        if absent_count > 0 && absent_count >= max_faulty - max_faulty / 8 {
+            let end_ms = now.monotonic_ms + self.tuning.min_full_code_ms;
+            self.full_until_ms = self.full_until_ms.min(end_ms);
+        }
+    }
+
     /// Returns whether the redundancy has risen, so that uncertified payloads are to be sent again.
     pub fn record_report(
         &mut self,

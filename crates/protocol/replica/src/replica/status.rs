@@ -132,8 +132,10 @@ impl Replica {
         // Rule O6. A small committee may have no other prover.
         let is_spared = self.gossip.profiles().own().is_trailing
             && self.shared.context.committee.size() >= LARGE_COMMITTEE_SIZE;
-        !is_spared
-            && self.boot_height.is_some_and(|height| self.shared.batches.get_tip().height >= height)
+        // A proof needs all earlier batches, and a validator that its relays have banned gets them late.
+        let tip_height = self.shared.batches.get_tip().height;
+        let is_behind = tip_height.next() < self.shared.certificates.get_certified_height();
+        !is_spared && !is_behind && self.boot_height.is_some_and(|height| tip_height >= height)
     }
 
     fn count_pending_operations(&self) -> usize {

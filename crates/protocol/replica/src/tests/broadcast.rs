@@ -105,6 +105,17 @@ fn b2_full_redundancy_is_brief_after_rare_losses_and_backs_off_if_they_recur() {
 }
 
 #[test]
+fn b2_full_redundancy_ends_early_once_nearly_a_third_is_absent() {
+    for (absent_count, expected) in [(116, Redundancy::Full), (117, Redundancy::Low)] {
+        let mut controller = RedundancyController::new(Default::default());
+        controller.inherit_redundancy(create_time(0));
+        controller.observe_absence(create_time(100), absent_count, 133);
+        let actual = [599, 600].map(|time_ms| controller.get_redundancy(create_time(time_ms)));
+        assert_eq!(actual, [Redundancy::Full, expected]);
+    }
+}
+
+#[test]
 fn b2_successor_starts_with_full_redundancy_only_briefly_and_if_it_inherits_that() {
     let mut controller = RedundancyController::new(Default::default());
     assert_eq!(controller.get_redundancy(create_time(0)), Redundancy::Low);
