@@ -21,7 +21,11 @@ The burst exists for honest relays in another term. No honest validator sends a 
 A ban would not be safe, because a restarted validator has forgotten its requests. Checking the junk in order to ban its sender costs each validator 133 checks, which is as much as the flood.
 Passing on the evidence against a prover costs the same, so only that against a leader is passed on. A flood of other messages still gets the burst.
 
-The slowest request still takes about 4 s: its client calls three or four faulty validators in a row.
+Those runs last 12 s beyond the onset. Over 20 s, two of six seeds had an honest leader tried, with a p99 of 3.0 and 3.9 s, after about 10 s of the full code with trailing validators as relays.
+The full code now ends once 7/8 of `f` are absent, and spares two trailing validators for each absent one. Sparing all of them is not safe, because faulty claims can make a third of the honest ones trail.
+Eight seeds then had a settled p99 of 1.40, 1.41, 1.56, 1.57, 1.60, 1.66, 1.83 and 1.85 s. An honest leader resigned in the first. With 125 faulty, two seeds had 0.67 and 0.84 s, and 0.74 and 0.78 s after a crash.
+
+The slowest request takes 4 to 15 s: its client calls several faulty validators in a row, chosen from the signers of its last receipt.
 
 ### A smaller scheduler
 

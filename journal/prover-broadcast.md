@@ -33,7 +33,7 @@ With 20 and 26 real processes on four cores, every height was delegated, whole a
 
 The test is circuit 1 on 100 validators with `--weight 4`, which uses 1.45 of 2 cores, so that any second broadcast shows.
 
-- **A timeout for each height.** Certificates that were only late made the leader repeat every proof. Only the lowest height is timed now, from the previous certificate.
+- **A timeout for each height.** Certificates that were only late made the leader repeat every proof. Only the lowest height is timed now, from the previous certificate. Its timeout repeats all proofs, because those of several faulty provers otherwise add up.
 - **The leader broadcasts a backup's proof at once.** The delegate's broadcast then often raced with it. A grace period of 50 ms lowered the shards per proof from 41.3 to 40.3, against 39.9 without delegation.
   It does not apply to a retry, where it took the longest wait under `silent-prover` beyond its limit.
 - **No delegation while votes are delayed.** The leader then does more work exactly when it is slow, and stayed congested. The limit is now 0.4 `B`, which still bounds what a prover gains by delaying its shards.
