@@ -89,7 +89,7 @@ class GeneratedClientTest(unittest.TestCase):
         timeline = "".join(next_cursor.partition(".")[1:])
         feed = self.call_operation("get_feed", cursor=f"{saved.height}-0{timeline}")
         self.assertEqual(feed.entries[0].amount, str(amount))
-        position = f"{saved.height}-{feed.entries[0].index}{timeline}"
+        position = f"{saved.height}-{feed.entries[0].index}"
         entry = self.call_operation("get_transfer", position=position)
         self.assertEqual(entry, feed.entries[0])
         receipt = self.call_operation("get_transfer_receipt", position=position)
