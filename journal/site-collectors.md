@@ -24,6 +24,9 @@ The gain is in the last stage: a certificate reaches the member's validator 9 ms
 because a sum waits for its interval and is verified. Both votes landed together, since they share all code.
 
 A devnet of 32 real validators on 4 cores had two collectors that took all votes, and a leader that received about 100 of 3,000.
+With two of its collectors stopped for 6 s, it saved all 700 transfers, and nobody complained of the leader. That machine was too busy for its latencies to mean anything.
+
+After a crash of 133 with `--steal 100`, p99 fell from 1,945 and 1,658 to 1,532 and 1,337. That comparison also includes the verification of queued certificates in one job.
 
 ## Decisions
 
@@ -47,6 +50,8 @@ A collector that delays one vote cannot be told from a slow voter. So lateness a
 
 **Draws whenever certificates are overdue.** With real stragglers they put small machines to work for nothing. Under collusion with steal they gave 1,152 / 2,317 instead of 958 / 1,542, and 2,169 / 4,758 instead of 1,495 / 3,641.
 Excusing the collectors by the published response delays, unless a whole quorum repeated its votes, still caused draws on both seeds. Now there is none while only a quorum votes: the absent validators are then the faulty ones.
+That gives 1,158 / 1,800 and 1,571 / 3,761. The second seed replaces an honest leader with and without draws. Senders of junk proofs go on voting, so draws remain there, with no clear effect:
+1,723 / 3,005 and 906 / 1,398 with them, and 1,312 / 1,805 and 1,032 / 2,406 without. One seed of each pair replaced an honest leader.
 
 **Trusting claimed threads.** With 133 false claims among 154, both collectors of a part are faulty 74% of the time. After a draw, two of three are chosen at random, and all are faulty 10% of the time.
 
