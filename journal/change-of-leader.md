@@ -67,6 +67,19 @@ That was not adopted: on the test bed, stragglers have entered a term 1.6 s late
 - The fair queue's virtual time now advances by each flow's share, and an empty flow keeps its debt. Under overload, a light member's mean wait for a batch fell from 394 ms to 188 and 280 ms.
   Its p99 only fell from 2.5 to 2.4 s: its batch then takes 1.1 s to prove and 0.4 s to certify. Gate G4 needs smaller batches, which [cost 40% of the throughput](pacing.md#what-failed).
 
+## Result with 400 validators
+
+Six seeds, 20 s after the onset, together with site collectors, the prover's broadcast and smaller batches. Settled counts from 5 s after the faulty leader's term.
+
+| Case | Settled p99, s | Longest wait, s | Honest leaders replaced |
+| --- | --- | --- | --- |
+| `crash` | 1.61, 1.33, 1.46, 1.54, 1.72, 1.42 | 1.8 to 2.4 | None |
+| `colluding`, whose leader no longer resigns | 3.30, 1.82, 1.62, 2.53, 1.65, 1.48 | 4.4 to 6.6 | One trial on seeds 0 and 3 |
+
+Under collusion, the faulty leader's term takes 2 to 4 s, and the successor's first batches 1.4 to 2.5 s more: it has not yet found the honest provers, and uses the full code.
+About 70 honest validators find that drain slow, which with the colluders' complaints is just enough for a trial. Excusing half of `A` in `late_batch` did not change
+their number on two seeds, so `late_votes` is the likely cause. A next attempt should not count that timer while a new leader drains its predecessor's backlog.
+
 ## Not built
 
 - **Batches in a term's first block.** It would save one round, about 0.3 s with a straggler. A faulty predecessor can then force a second TC with a higher QC, and the leader would need a second broadcast for the same heights.
