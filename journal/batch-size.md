@@ -75,6 +75,18 @@ The same load, with class 4 every 100 ms. Each figure is one run, and the host w
 | 16 and 4 | 215 | 63 | One more core for little |
 | **12 and 6** | 209, 219 | 66 to 68 | **Chosen** for `devnet`, with 8 cores per validator. The genesis proof raised the lag to 8 and 17 s |
 
+Commit 02ab2c61, with every other change of its time, ran alternately with d8d52e02 on such a machine, three times and with a replay:
+
+| Load | Build | p50, ms | p99, ms | Cores | Highest lag, s |
+| --- | --- | --- | --- | --- | --- |
+| 30,000/s | d8d52e02 | 171, 176, 179 | 238, 253, 262 | 14.6, 15.5, 17.4 | 7, 7, 16 |
+| 30,000/s | 02ab2c61 | 151, 150, 156 | 211, 229, 261 | 16.2, 16.6, 16.7 | 8, 12, 10 |
+| 100/s | d8d52e02 | 85, 84, 84 | 138, 136, 138 | 7.8, 7.4, 7.2 | 8, 7, 7 |
+| 100/s | 02ab2c61 | 80, 75, 82 | 131, 129, 131 | 7.1, 7.2, 6.9 | 7, 8, 7 |
+
+The two worse runs had their slowest transfers in seconds 5 to 10, probably beside the genesis proof. In the last quarter of each run, p99 was 199 to 205 ms against 230 to 244.
+The gateway added 13.0 and 15.7 ms at p99 to 15,100 single-transfer calls a second, and 13.4 ms with batches every 60 ms. Its target of 10 ms is missed, and it was not changed.
+
 Half of the earlier p99 is out of reach there. The wait for a cut and the proof alone take 170 ms, and only cheaper aggregation would shorten them.
 
 ## A lightly loaded ledger
