@@ -69,7 +69,7 @@ impl CommittedMatrices {
         Self { matrices, tree: top.0 }
     }
 
-    /// [`Tree::open`], which also recomputes the nodes that a [`TreeTop`] omits.
+    /// `Tree::open`, which also recomputes the nodes that a `TreeTop` omits.
     pub fn open(&self, indices: &[usize]) -> Siblings {
         let (views, levels) = (list_views(&self.matrices), &self.tree.packed_levels);
         let omitted = levels.iter().take_while(|level| level.blocks.is_empty());
