@@ -51,6 +51,10 @@ pub fn check_by_replay(
         // Only the digest needs the verdicts. The model has checked what they mean.
         batch.set_grant_decisions(grants.decide_batch(&members, header.timestamp_ms, &batch));
         grants = grants.apply_batch(header.timestamp_ms, &batch);
+        // An honest leader adds a salt under rules version 2, but a batch without one is valid too.
+        if batch.compute_digest() != header.batch_digest {
+            batch.add_salt();
+        }
         // An equal digest shows that the batch holds no forged, repeated or expired request.
         if header_index > 0 && batch.compute_digest() != header.batch_digest {
             let count = batch.requests.len();

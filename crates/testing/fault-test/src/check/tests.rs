@@ -106,7 +106,11 @@ impl Ledger {
 
     /// A quorum certifies `outcomes` and the model's state, right or wrong.
     fn finalize_outcomes(&mut self, request_index: usize, outcomes: &[RowOutcome]) {
-        let batch = Batch::new(vec![self.record.requests[request_index].signed.clone()]);
+        let mut batch = Batch::new(vec![self.record.requests[request_index].signed.clone()]);
+        // The checks must accept batches with and without a salt.
+        if request_index.is_multiple_of(2) {
+            batch.add_salt();
+        }
         let tree = ReceiptTree::new(self.committee.genesis_root(), &batch, outcomes).unwrap();
         let (parent, table) = (self.get_head(), self.model.build_table());
         let header = FinalityHeader {
