@@ -108,6 +108,7 @@ Each entry has one bug: its trigger, its cause and the fix. An entry describes t
 - [One refusing validator blocked a client that relied on published addresses](epochs6-one-refusing-validator-blocks-client.md)
 - [A restart installed the key of a voided rotation](epochs6-restart-installs-voided-key.md)
 - [A key replacement in a restart left the member's pending rotation valid](epochs6-restart-key-keeps-pending-rotation.md)
+- [The fault test reported a false violation of P7](fault-test-omits-salt.md)
 - [Faulty validators could misuse collectors and spared relays](faulty-collectors-and-relays.md)
 - [Each page of a feed downloaded its whole batch again](feed-pages-reread-batch.md)
 - [`transfer --key` skipped its check after an expired attempt](files-expired-key-skips-check.md)
