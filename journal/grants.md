@@ -43,6 +43,28 @@ The other figures are from one machine whose 32 cores had a load average of 60 t
 | Plain transfers, after and before this change | `measure_batch`, the sum of its steps, medians of 20 alternating runs | 5.3 ms against 5.4 ms at 440 × 4, and 14.2 ms against 14.1 ms at 400 × 40 |
 | `bench --idle-grants 256`, against none | 7 validators at 1,000 transfers a second, 5 alternating runs | Median p99 1,366 ms against 1,317 ms. Runs ranged from 1,163 to 1,876 ms |
 
+## Full tables at 30,000 transfers a second
+
+Commit 3b79c3ce on an otherwise idle virtual machine with 32 vCPUs (AMD EPYC without AVX-512 IFMA). One binary ran alternately with `COUNT` 0 and 256, each time on a new ledger.
+With 256, each member holds 256 locks that no transfer uses and nobody renews. Every run saved all 750,000 transfers and passed the replay.
+
+```sh
+scripts/measure-devnet --validators 4 --accounts 2000000 -- --rate 30000 --duration 25 --verify --idle-grants COUNT
+```
+
+| Tables | p99 of each run, ms | Median | Mean | Median p50 | Median p99 of the last quarter |
+| --- | --- | --- | --- | --- | --- |
+| Empty | 219, 220, 235, 246, 241, 214, 225 | 225.2 | 228.7 | 151.3 | 201 |
+| Full | 233, 223, 212, 243, 224, **303**, 222 | 223.5 | 237.2 | 150.3 | 201 |
+
+The median fell by 0.8% and the mean rose by 3.7%, against a limit of 5%. Runs with empty tables differ by 15%, so seven runs do not exclude a rise of 5%.
+In the runs of 303 and 243 ms, the vCPUs waited 2.1 and 2.5 s for the host, and in the others at most 0.7 s. That may explain those two.
+
+Four members hold 1,024 grants, and 400 members hold 102,400. **The p99 with 400 full tables was not measured.** By `measure_grants`, they add 0.2 ms to a batch,
+which is 0.1% of this p99, and 7.1 ms or 3.2% if every member renews a grant in every batch. That estimate omits the 3.2 MB in each snapshot.
+
+The settlement of 400 legs was not repeated on the idle machine, because `bench` sends no linked calls.
+
 ## Traps
 
 - `as_transfer()` returned `None` for every other operation, so 14 readers would have ignored a delegated debit. Exhaustive matches replaced it first.
