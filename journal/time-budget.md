@@ -107,3 +107,8 @@ The bottleneck moved twice:
 | --- | --- | --- | --- |
 | 133 sending junk proofs | p50 669 ms, p99 1.96 s | 5.1 s | The QC takes 293 ms, and 975 at p99. Three validators on hosts that lost 1.7 to 2.0 vCPUs were last for half of the heights. No leader was replaced |
 | 133 colluding, with 2 faulty leaders | p50 557 ms, p99 2.09 s | 6.3 s | The faulty leaders kept their terms for about 3 and 2 s. In the last 20 s, each second's p99 was 0.63 to 0.96 s. No honest leader was replaced |
+
+## The third question
+
+The two tables came from different processors, so they do not show what the changes gained. What do they gain on the same hosts, alternately? And do the later
+changes for a faulty third, which ran only in the simulator, hold on real validators?
