@@ -104,3 +104,15 @@ the two votes, which takes 1 ms on that machine and 4 ms on the test bed. It was
 
 The proof's and the batch's fsyncs before a receipt stay in series. Overlapping them would save 1 to 5 ms, but a power loss could then leave a finalized height
 whose proof is on no validator, and peers cannot finalize it until it is proved again. A proposal still waits for its safety record.
+
+## One machine with AVX-512
+
+Small batches switch on there by themselves. Commit 3b79c3ce ran alternately with d8d52e02 on 32 vCPUs of a Zen 5, with the command above and a replay:
+
+| Build | p50, ms | p99, ms | Batches | Cores | Mean proof, ms |
+| --- | --- | --- | --- | --- | --- |
+| d8d52e02 | 135, 148, 128 | 308, 349, 192 | 251 | 9.1, 8.8, 9.4 | 55, 70 in the first two |
+| 3b79c3ce | 156, 114, 95 | 905, 326, 200 | 337, 575, 584 | 12.1, 15.8, 16.9 | 113, 68, 47 |
+
+The best 5 s had a p99 of 116 ms, so the design can halve the wait, but no run held that. A class 3 proof took 30 to 40 ms on a prover of the test bed, so proofs lose their cores here,
+probably to aggregation, which doubled. The first run had a p99 of over 800 ms in every 5 s. It came straight after a build and the tests, and its cause was not traced.
