@@ -112,3 +112,32 @@ The bottleneck moved twice:
 
 The two tables came from different processors, so they do not show what the changes gained. What do they gain on the same hosts, alternately? And do the later
 changes for a faulty third, which ran only in the simulator, hold on real validators?
+
+## Third table: commit 36d7dfb1 against 0bff64b4
+
+The 400-validator bed could not be started, so this is a quarter of it: 100 validators, 12 of them with 8 vCPUs. The hosts had AVX-512 and were noisier: the median 4-vCPU host lost
+0.3 to 0.4 vCPU, and the 90th percentile 1.0 to 1.6. Three placements ran alternately for 22 s each, measured from second 8, and every replay agreed.
+
+| Build | p50, ms | p99, ms | Batches a second | Typical proof, ms | Proof until a quorum has verified it, ms | Leader's vCPUs and site |
+| --- | --- | --- | --- | --- | --- | --- |
+| 0bff64b4 | 343, 349, 295 | 572, 645, 508 | 16.3 to 16.5 | 95, 113, 94 | 79, 91, 71 | 8, 2, 2; all outer |
+| 36d7dfb1 | 352, 326, 318 | 660, 538, 550 | 18.3, 16.4, 15.9 | 101, 142, 86 | 50, 47, 46 | 2, 8, 2; all outer |
+
+**On these hosts the changes together gained nothing measurable.** The prover's broadcast saves 25 to 44 ms in every pair, but small batches were hardly used, and in two runs the wait for the cut was
+45 ms longer. Both had their leader in the other outer site, so the leader's position may explain that. So the lower median of the second table is not shown to hold on noisy hosts.
+In four of the six runs, the slowest 1% lost over 200 ms between the first certificate and their own validator's finalization: a member whose validator has a starved host sets the p99.
+
+With 33 faulty validators for 45 s, no honest leader was replaced:
+
+| Case | p50 and p99 from 5 s after the onset, ms | Slowest, s |
+| --- | --- | --- |
+| Crashed | 564, 806 | 1.9 |
+| Sending junk proofs | 412, 873 | 2.2 |
+| Colluding, with 2 faulty leaders | 964, **5,241** | **6.9**. They kept their terms for about 9 and 5 s |
+
+## What stands in the way
+
+1. **The leader's machine.** It receives every request in a frame of its own, and every cut and round passes through it. Forwarding through the site collectors would remove most of those frames.
+2. **Serial rounds.** Once a proof takes 40 ms, the median waits 36 ms for the QC, and the slowest 1% wait 165.
+3. **A member's own slow validator.** Its client could fetch the receipt from another validator without sending the request again.
+4. **Proofs on shared hosts.** With steal, a class 4 proof takes 86 to 142 ms even with AVX-512, and the leader then keeps that class. The cause of that choice was not traced.
