@@ -355,3 +355,4 @@ Each entry has one bug: its trigger, its cause and the fix. An entry describes t
 - [Other users of a snapshot still needed the batch at its height](store9-snapshot-without-its-batch.md)
 - [A repeated `transfer --skip-paid` paid again](transfer-skip-paid-twice-pays-again.md)
 - [One 500 under power loss was not reproduced](validator-500-under-power-loss.md)
+- [A row that was added to an earlier release's run was paid again](files-added-row-in-an-earlier-run.md)

@@ -2,7 +2,7 @@
 //!
 //! 1. A row is paid if its run has paid a row with its identity and contents.
 //! 2. The file holds every row that its run has paid. Otherwise it was edited, or is another run.
-//! 3. No unpaid row matches a payment outside the run, nor one within it if the file has changed.
+//! 3. No unpaid row matches a payment outside the run, nor one within it unless the file is known to be unchanged.
 //! 4. No payment that could change these answers is unknown because of pruning.
 //!
 //! `--skip-paid` counts or holds the rows that break rule 3. `--repeat` leaves of that rule only equal ids.
@@ -21,7 +21,7 @@ use crate::programs::ProgramPayments;
 use crate::record::SavedTransfer;
 use crate::row_id::compute_key_fingerprint;
 use crate::run::RowRecord;
-use crate::{Index, LedgerTime, PaymentFile, PaymentRow, RunError, RunName};
+use crate::{Index, LedgerTime, PaymentFile, RunError, RunName};
 
 /// What the flags say about a file.
 #[derive(Clone, Debug, Default)]
@@ -93,11 +93,9 @@ pub(crate) fn plan_run(
     let corrected = list_corrected(unpaid.clone(), &rejected);
     let (corrected, earlier) = match file.origin {
         Some(_) => (corrected, unmatched.earlier),
-        None => match stored.file_digest {
-            Some(digest) if Some(digest) == file.compute_digest() => Default::default(),
-            Some(_) => (corrected, paid.clone()),
-            None => (select_corrections(file, corrected, &paid, &rejected), paid.clone()),
-        },
+        None if stored.file_digest == file.compute_digest() => Default::default(),
+        // Formats 2 to 4 recorded no digest, so nothing shows that the file of their run is unchanged.
+        None => (corrected, paid.clone()),
     };
     if !corrected.is_empty() {
         let others = &TransferSet::new(earlier.into_iter().flatten());
@@ -244,48 +242,6 @@ fn list_corrected<'a>(mut payments: Vec<&'a Payment>, rejected: &[SavedGroup]) -
         !payment.id.is_some_and(|id| {
             id.is_unchanged || rejections.contains(&(Some(id.key), payment.contents))
         })
-    });
-    payments
-}
-
-/// The possible corrections among `payments`, for a run that has recorded no digest of its file. If `file` lacks
-/// a rejected row, any row that the run has not sent may be its correction, whatever their fields are.
-fn select_corrections<'a>(
-    file: &PaymentFile,
-    mut payments: Vec<&'a Payment>,
-    paid: &[SavedGroup],
-    rejected: &[SavedGroup],
-) -> Vec<&'a Payment> {
-    if rejected.is_empty() {
-        return Vec::new();
-    }
-    let get_fields =
-        |row: &PaymentRow| (row.transfer.from, get_credit(&row.transfer), row.reference.clone());
-    let file_counts = file.rows.iter().counts_by(get_fields);
-    let get_saved_fields = |saved: &SavedTransfer| {
-        (saved.transfer.from, get_credit(&saved.transfer), saved.get_reference())
-    };
-    // The attempts of one row have the same key and contents.
-    let sent = (paid.iter().chain(rejected.iter().rev()).copied())
-        .unique_by(|group| (group[0].key, compute_group_contents(group)))
-        .flatten()
-        .into_group_map_by(|saved| get_saved_fields(saved));
-    if sent.iter().all(|(fields, rows)| file_counts.get(fields) >= Some(&rows.len())) {
-        return Vec::new();
-    }
-    // A rejection that precedes an equal payment may be that payment's earlier attempt.
-    let count_distinct_rows = |rows: &[&SavedTransfer]| {
-        let paid_rows = rows.iter().filter(|it| it.outcome.is_payment());
-        let last_height = paid_rows.map(|it| it.time.height).max();
-        rows.iter()
-            .filter(|it| it.outcome.is_payment() || Some(it.time.height) >= last_height)
-            .count()
-    };
-    let sent_counts: HashMap<_, _> =
-        sent.into_iter().map(|(fields, rows)| (fields, count_distinct_rows(&rows))).collect();
-    payments.retain(|payment| {
-        let mut fields = file.get_rows(payment).iter().map(get_fields);
-        fields.any(|fields| file_counts.get(&fields) > sent_counts.get(&fields))
     });
     payments
 }

@@ -35,10 +35,15 @@ async fn correction_of_any_fields_is_compared_with_its_run() {
 
 #[tokio::test(start_paused = true)]
 async fn row_that_is_added_to_a_file_is_compared_with_its_run() {
-    for rows in ["0,3,5,INV-18", "0,3,5,INV-18\n0,99,7,Fee"] {
+    let files = ["0,3,5,INV-18", "0,3,5,INV-18\n0,99,7,Fee"];
+    for (rows, is_format_4) in files.into_iter().cartesian_product([false, true]) {
         let (host, extended) = (Host::new(), format!("{rows}\n0,3,5,INV-18\n0,4,1"));
         host.expect_rows("a --allow-partial", rows, Ok(1)).await;
+        if is_format_4 {
+            host.ledger.upgrade_from_format_4();
+        }
         let host = Host::connect(&host.ledger);
+        host.expect_rows("a --allow-partial", rows, Ok(0)).await;
         host.expect_rows("a --allow-partial", &extended, Err("rows resemble")).await;
         for paid_count in [1, 0] {
             host.expect_rows("a --allow-partial --skip-paid", &extended, Ok(paid_count)).await;

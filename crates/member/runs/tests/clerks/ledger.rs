@@ -180,6 +180,19 @@ impl MockLedger {
         state.keys.clear();
     }
 
+    /// Makes the runs so far those of format 4, whose headers end before the digest of the file.
+    pub fn upgrade_from_format_4(&self) {
+        let mut state = self.state.borrow_mut();
+        for request in state.lane.iter_mut().flat_map(|link| &mut link.entries) {
+            let parts = request.calls.iter_mut().filter(|call| call.outcomes.is_empty());
+            let mut parts = parts.map(|call| &mut call.annotation).collect_vec();
+            let mut header = parts.iter().flat_map(|part| part.iter().copied()).collect_vec();
+            header.truncate(header.len() - encode(&Some(KeyDigest::default())).len());
+            let chunks = header.chunks(limits::MAX_ANNOTATION_BYTES).pad_using(parts.len(), |_| &[]);
+            parts.iter_mut().zip(chunks).for_each(|(part, chunk)| **part = chunk.to_vec());
+        }
+    }
+
     pub fn remove_bug(&self) {
         self.state.borrow_mut().bug = None;
     }
