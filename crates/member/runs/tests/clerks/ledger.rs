@@ -188,7 +188,8 @@ impl MockLedger {
             let mut parts = parts.map(|call| &mut call.annotation).collect_vec();
             let mut header = parts.iter().flat_map(|part| part.iter().copied()).collect_vec();
             header.truncate(header.len() - encode(&Some(KeyDigest::default())).len());
-            let chunks = header.chunks(limits::MAX_ANNOTATION_BYTES).pad_using(parts.len(), |_| &[]);
+            let chunks =
+                header.chunks(limits::MAX_ANNOTATION_BYTES).pad_using(parts.len(), |_| &[]);
             parts.iter_mut().zip(chunks).for_each(|(part, chunk)| **part = chunk.to_vec());
         }
     }
