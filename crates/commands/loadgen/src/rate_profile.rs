@@ -1,6 +1,9 @@
 //! The send times of a generated schedule: a base rate, and bursts.
 
+use std::ops::Range;
+
 use clap::ValueEnum;
+use itertools::Itertools;
 use rand::RngExt;
 use rand_distr::Exp1;
 use silverbrook_cli_support::error::{InputContext, InputError, ensure_input};
@@ -27,6 +30,17 @@ pub struct RateProfile {
     /// Send at random times, as independent senders do, instead of evenly spaced ones
     #[arg(long, requires = "rate")]
     poisson: bool,
+    /// The last member takes no part in the other load, and sends this many transfers per second
+    #[arg(long, value_name = "RATE", requires = "rate", value_parser = parse_non_negative)]
+    pub light_member_rate: Option<f64>,
+}
+
+/// The part of the load that a transfer belongs to.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum TrafficClass {
+    Base,
+    Burst,
+    LightMember,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -53,7 +67,8 @@ impl RateProfile {
         let (rate, duration_s) = (self.rate.unwrap_or_default(), self.duration.unwrap_or_default());
         let burst_count: f64 = self.burst.iter().map(|burst| burst.rate * burst.duration_s).sum();
         let period_count = self.burst_period.map_or(1.0, |period_s| (duration_s / period_s).ceil());
-        let transfer_count = rate * duration_s + burst_count * period_count;
+        let steady_rate = rate + self.light_member_rate.unwrap_or_default();
+        let transfer_count = steady_rate * duration_s + burst_count * period_count;
         ensure_input!(
             (1.0..=MAX_TRANSFER_COUNT).contains(&transfer_count),
             "--rate and --duration give {transfer_count} transfers, expected 1 to {MAX_TRANSFER_COUNT}"
@@ -63,19 +78,47 @@ impl RateProfile {
     }
 
     /// The send time of each transfer, in milliseconds. Uses `rng` only with `--poisson`.
-    pub fn generate_offsets(self, mut rng: impl RngExt) -> impl Iterator<Item = u32> {
-        let duration_ms = (self.duration.unwrap_or_default() * 1e3).ceil() as u32;
+    pub fn generate_offsets(
+        self,
+        mut rng: impl RngExt,
+    ) -> impl Iterator<Item = (u32, TrafficClass)> {
         let (rate, mut due_thousandths) = (self.rate.unwrap_or_default(), 0.0);
-        (0..duration_ms).flat_map(move |offset_ms| {
-            let find_rate = |burst: &Burst| burst.compute_rate(rate, offset_ms, self.burst_period);
-            due_thousandths += self.burst.iter().find_map(find_rate).unwrap_or(rate);
+        let light_rate = self.light_member_rate.unwrap_or_default();
+        let count_light = move |end_ms| (f64::from(end_ms) * light_rate / 1e3).ceil() as usize;
+        (0..self.get_duration_ms()).flat_map(move |offset_ms| {
+            let burst_rate = self.find_burst_rate(offset_ms);
+            due_thousandths += burst_rate.unwrap_or(rate);
             let mut due_count = 0;
             while due_thousandths > 0.0 {
                 due_count += 1;
                 due_thousandths -= 1e3 * if self.poisson { rng.sample(Exp1) } else { 1.0 };
             }
-            std::iter::repeat_n(offset_ms, due_count)
+            let class = burst_rate.map_or(TrafficClass::Base, |_| TrafficClass::Burst);
+            let light_count = count_light(offset_ms + 1) - count_light(offset_ms);
+            std::iter::repeat_n((offset_ms, class), due_count)
+                .chain(std::iter::repeat_n((offset_ms, TrafficClass::LightMember), light_count))
         })
+    }
+
+    /// The milliseconds of each burst, in order. Bursts that touch or overlap count as one.
+    pub fn list_bursts(&self) -> Vec<Range<u32>> {
+        let offsets = (0..self.get_duration_ms()).filter(|&ms| self.find_burst_rate(ms).is_some());
+        let ranges = offsets.map(|offset_ms| offset_ms..offset_ms + 1);
+        let merge_ranges = |left: Range<u32>, right: Range<u32>| match left.end == right.start {
+            true => Ok(left.start..right.end),
+            false => Err((left, right)),
+        };
+        ranges.coalesce(merge_ranges).collect()
+    }
+
+    fn get_duration_ms(&self) -> u32 {
+        (self.duration.unwrap_or_default() * 1e3).ceil() as u32
+    }
+
+    fn find_burst_rate(&self, offset_ms: u32) -> Option<f64> {
+        let base_rate = self.rate.unwrap_or_default();
+        let compute_rate = |burst: &Burst| burst.compute_rate(base_rate, offset_ms, self.burst_period);
+        self.burst.iter().find_map(compute_rate)
     }
 }
 

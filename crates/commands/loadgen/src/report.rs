@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::io::Write;
+use std::ops::Range;
 
 use itertools::Itertools;
 use serde::Serialize;
@@ -48,6 +49,38 @@ pub struct Report {
     /// The longest time without a receipt while a transfer that was later saved was outstanding.
     pub longest_stall_ms: f64,
     pub statuses: BTreeMap<&'static str, usize>,
+}
+
+/// The transfers that were scheduled during bursts.
+#[derive(Debug, Serialize)]
+pub struct BurstReport {
+    pub p50_ms: Option<f64>,
+    pub p99_ms: Option<f64>,
+    /// Of the member with the fewest transfers in the bursts.
+    pub lightest_member_p99_ms: Option<f64>,
+    /// For each burst, the time from its start to its last receipt.
+    pub saved_after_ms: Vec<Option<f64>>,
+}
+
+impl BurstReport {
+    /// `bursts` are sorted and disjoint ranges of milliseconds. Returns `None` if there is none.
+    pub fn new(samples: &[Sample], bursts: &[Range<u32>]) -> Option<Self> {
+        let mut durations_us = vec![0; bursts.len()];
+        let mut burst_samples = Vec::new();
+        for sample in samples {
+            let index = bursts.partition_point(|burst| burst.end <= sample.offset_ms);
+            let Some(burst) = bursts.get(index).filter(|it| it.contains(&sample.offset_ms)) else {
+                continue;
+            };
+            let start_us = u64::from(burst.start) * 1000;
+            let duration_us = sample.get_interval_us().map_or(INFINITE_US, |it| it.1 - start_us);
+            durations_us[index] = durations_us[index].max(duration_us);
+            burst_samples.push(*sample);
+        }
+        let Report { p50_ms, p99_ms, lightest_member_p99_ms, .. } = Report::new(&burst_samples);
+        let saved_after_ms = durations_us.into_iter().map(convert_to_ms).collect();
+        (!bursts.is_empty()).then_some(Self { p50_ms, p99_ms, lightest_member_p99_ms, saved_after_ms })
+    }
 }
 
 impl Sample {
@@ -226,6 +259,16 @@ mod tests {
         let percentiles = [1, 50, 51, 99, 100]
             .map(|percent| compute_percentile(&mut [(9, 1), (3, 50), (5, 49)], percent));
         assert_eq!(percentiles, [3, 3, 5, 5, 9]);
+    }
+
+    #[test]
+    fn burst_is_saved_with_its_last_receipt_and_never_if_one_is_missing() {
+        let rows = [(0, 5000), (1000, 700), (1099, 650), (1100, 9000), (5000, 300)];
+        let mut samples = rows.map(|(offset_ms, ms)| create_sample(offset_ms, 0, ms)).to_vec();
+        samples.push(Sample { status: RowStatus::Unknown, ..create_sample(5050, 0, 0) });
+        let report = BurstReport::new(&samples, &[1000..1100, 5000..5100]).unwrap();
+        assert_eq!((report.saved_after_ms, report.p50_ms), (vec![Some(749.0), None], Some(650.0)));
+        assert!(BurstReport::new(&samples, &[]).is_none());
     }
 
     #[test]

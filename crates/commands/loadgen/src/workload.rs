@@ -1,6 +1,7 @@
 //! Seeded generation of a transfer schedule. Equal arguments give an equal schedule on any machine.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -12,7 +13,7 @@ use silverbrook_cli_support::error::{InputContext, InputError, ensure_input};
 use silverbrook_cli_support::table::transfers::{ScheduledTransfer, read_schedule};
 use silverbrook_types::{Account, AccountId, Amount, MemberIndex};
 
-use crate::rate_profile::{RateProfile, parse_interval};
+use crate::rate_profile::{RateProfile, TrafficClass, parse_interval};
 
 const MAX_AMOUNT: u64 = 100;
 /// Each shift rotates the ranks by this share of the list. The golden ratio's multiples never recur.
@@ -42,6 +43,9 @@ pub struct Workload {
     /// Make other accounts the popular ones at this interval
     #[arg(long, value_name = "SECONDS", value_parser = parse_interval)]
     pub shift_interval: Option<f64>,
+    /// In bursts, debit and credit every account once, in random order, before any repeats
+    #[arg(long, requires = "burst")]
+    pub each_account_once: bool,
     /// Seed of the schedule
     #[arg(long, default_value_t = 0)]
     pub seed: u64,
@@ -88,9 +92,13 @@ impl Workload {
         }
     }
 
+    /// The milliseconds of each burst, in order.
+    pub fn list_bursts(&self) -> Vec<Range<u32>> {
+        self.rate_profile.list_bursts()
+    }
+
     fn generate_schedule(self, accounts: &[Account]) -> Result<Schedule, InputError> {
         self.rate_profile.check_count()?;
-        ensure_input!(accounts.len() >= 2, "generated load needs at least 2 accounts");
         let mut rng = Xoshiro256PlusPlus::seed_from_u64(self.seed);
         // Popular accounts are scattered over the tree, so that they share few Merkle nodes.
         let mut ids: Vec<_> = (0..accounts.len() as u32).map(AccountId).collect();
@@ -99,6 +107,13 @@ impl Workload {
         for &id in &ids {
             ids_by_owner.entry(accounts[id.0 as usize].owner).or_default().push(id);
         }
+        let light_member = self.rate_profile.light_member_rate.and_then(|_| ids_by_owner.pop_last());
+        let (light_owner, light_ids) = light_member.unzip();
+        if let Some(owner) = light_owner {
+            ids.retain(|id| accounts[id.0 as usize].owner != owner);
+        }
+        ensure_input!(ids.len() >= 2, "generated load needs at least 2 accounts, besides those of a light member");
+        let light_ids = light_ids.unwrap_or_default();
         let members = ids_by_owner.into_values().map(|ids| RankedList::new(ids, self.zipf));
         let members = members.collect::<Result<_, _>>()?;
         let members = RankedList::new(members, self.member_zipf.unwrap_or_default())?;
@@ -108,19 +123,30 @@ impl Workload {
         // The transfers draw from `rng` after all offsets have.
         let last = self.rate_profile.clone().generate_offsets(&mut rng).enumerate().last();
         let (transfer_count, last_ms) =
-            last.map_or((0, 0), |(index, last_ms)| (index + 1, last_ms));
-        let generate_transfer = move |offset_ms| {
+            last.map_or((0, 0), |(index, (last_ms, _))| (index + 1, last_ms));
+        let mut burst_index = 0;
+        let generate_transfer = move |(offset_ms, class)| {
             let interval_ms = self.shift_interval.unwrap_or(f64::INFINITY) * 1e3;
             let rotation = ((f64::from(offset_ms) / interval_ms).floor() * SHIFT_SHARE).fract();
-            let senders = if rng.random_bool(self.dominant_share) {
-                &members.items[0]
-            } else if self.member_zipf.is_some() {
-                members.draw_item(0.0, &mut rng)
+            let (from, mut to) = if class == TrafficClass::Burst && self.each_account_once {
+                // The list is shuffled, and no batch spans half of it unless the ledger is small.
+                let ids = &all_accounts.items;
+                let get_id = |distance| ids[(burst_index + distance) % ids.len()];
+                let pair = (get_id(0), get_id(ids.len() / 2));
+                burst_index += 1;
+                pair
             } else {
-                &all_accounts
+                let from = if class == TrafficClass::LightMember {
+                    light_ids.choose(&mut rng).expect("an owner has an account")
+                } else if rng.random_bool(self.dominant_share) {
+                    members.items[0].draw_item(rotation, &mut rng)
+                } else if self.member_zipf.is_some() {
+                    members.draw_item(0.0, &mut rng).draw_item(rotation, &mut rng)
+                } else {
+                    all_accounts.draw_item(rotation, &mut rng)
+                };
+                (*from, *all_accounts.draw_item(rotation, &mut rng))
             };
-            let from = *senders.draw_item(rotation, &mut rng);
-            let mut to = *all_accounts.draw_item(rotation, &mut rng);
             while to == from {
                 to = *all_accounts.items.choose(&mut rng).expect("there are at least 2 accounts");
             }
@@ -196,6 +222,35 @@ pub mod tests {
         let schedule = generate_schedule("--rate 100 --duration 3 --burst 1:1:5000");
         let counts = schedule.iter().counts_by(|transfer| transfer.offset_ms / 1000);
         assert_eq!([counts[&0], counts[&1], counts[&2]], [100, 5000, 100]);
+    }
+
+    #[test]
+    fn burst_with_each_account_once_debits_and_credits_all_without_a_repeat() {
+        let schedule =
+            generate_schedule("--rate 500 --duration 3 --burst 1:1:1000 --each-account-once");
+        let (burst, base): (Vec<&ScheduledTransfer>, Vec<_>) =
+            schedule.iter().partition(|row| row.offset_ms / 1000 == 1);
+        assert_eq!(burst.len(), 1000);
+        assert!(burst.iter().map(|row| row.from).all_unique());
+        assert!(burst.iter().map(|row| row.to).all_unique());
+        assert!(base.iter().map(|row| row.from).unique().count() < 500);
+    }
+
+    #[test]
+    fn light_member_keeps_its_rate_through_a_burst() {
+        let schedule = generate_schedule(
+            "--rate 0 --duration 3 --burst 1:1:5000 --each-account-once --light-member-rate 20",
+        );
+        let light_rows = schedule.iter().filter(|row| row.from.0 % 10 == 9);
+        let counts = light_rows.counts_by(|row| row.offset_ms / 1000);
+        assert_eq!((schedule.len(), [counts[&0], counts[&1], counts[&2]]), (5060, [20; 3]));
+    }
+
+    #[test]
+    fn bursts_are_listed_for_each_period() {
+        let arguments = "bench --rate 0 --duration 9 --burst 1:0.1:5000 --burst-period 4";
+        let workload = Command::parse_from(arguments.split(' ')).workload;
+        assert_eq!(workload.list_bursts(), [1000..1100, 5000..5100]);
     }
 
     #[test]

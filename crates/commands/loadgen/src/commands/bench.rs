@@ -29,7 +29,7 @@ use crate::grants::{Delegations, GrantArguments};
 use crate::packed_receipts::write_packed_receipts;
 use crate::recorder::list_statuses;
 use crate::replay::{check_by_replay, collect_balances};
-use crate::report::{Report, write_timeline};
+use crate::report::{BurstReport, Report, write_timeline};
 use crate::runner::{LoadRow, ReadReport, send_reads, send_transfers};
 use crate::sender::MemberSender;
 use crate::workload::{Schedule, Workload, parse_non_negative};
@@ -104,6 +104,8 @@ struct Output {
     transfers: Report,
     /// The longest time from a transfer's scheduled time until it was queued or refused.
     max_send_delay_ms: u64,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    bursts: Option<BurstReport>,
     #[serde(flatten)]
     reads: Option<ReadReport>,
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -244,6 +246,7 @@ impl Arguments {
         let mut output = Output {
             transfers: Report::new(&samples),
             max_send_delay_ms: max_send_delay.as_millis() as u64,
+            bursts: BurstReport::new(&samples, &self.workload.list_bursts()),
             reads,
             gateway,
             verified: None,

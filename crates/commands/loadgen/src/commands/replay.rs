@@ -17,7 +17,7 @@ use silverbrook_cli_support::table::receipts::{RowStatus, read_receipts};
 use crate::get_signer;
 use crate::packed_receipts::read_packed_receipts;
 use crate::replay::{check_by_replay, collect_balances, replay_rows};
-use crate::report::{Report, Sample, write_latency_sample, write_timeline};
+use crate::report::{BurstReport, Report, Sample, write_latency_sample, write_timeline};
 use crate::workload::Workload;
 
 #[derive(clap::Args)]
@@ -92,6 +92,9 @@ impl Arguments {
         }
         let report = Report::new(&samples);
         let mut output = serde_json::to_value(&report)?;
+        if let Some(bursts) = BurstReport::new(&samples, &self.workload.list_bursts()) {
+            output["bursts"] = serde_json::to_value(bursts)?;
+        }
         for Range { start, end } in &self.window {
             let find_row = |time: &Duration| {
                 samples.partition_point(|sample| u128::from(sample.offset_ms) < time.as_millis())
