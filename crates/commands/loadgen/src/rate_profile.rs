@@ -117,7 +117,8 @@ impl RateProfile {
 
     fn find_burst_rate(&self, offset_ms: u32) -> Option<f64> {
         let base_rate = self.rate.unwrap_or_default();
-        let compute_rate = |burst: &Burst| burst.compute_rate(base_rate, offset_ms, self.burst_period);
+        let compute_rate =
+            |burst: &Burst| burst.compute_rate(base_rate, offset_ms, self.burst_period);
         self.burst.iter().find_map(compute_rate)
     }
 }

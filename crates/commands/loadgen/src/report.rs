@@ -79,7 +79,12 @@ impl BurstReport {
         }
         let Report { p50_ms, p99_ms, lightest_member_p99_ms, .. } = Report::new(&burst_samples);
         let saved_after_ms = durations_us.into_iter().map(convert_to_ms).collect();
-        (!bursts.is_empty()).then_some(Self { p50_ms, p99_ms, lightest_member_p99_ms, saved_after_ms })
+        (!bursts.is_empty()).then_some(Self {
+            p50_ms,
+            p99_ms,
+            lightest_member_p99_ms,
+            saved_after_ms,
+        })
     }
 }
 

@@ -107,12 +107,16 @@ impl Workload {
         for &id in &ids {
             ids_by_owner.entry(accounts[id.0 as usize].owner).or_default().push(id);
         }
-        let light_member = self.rate_profile.light_member_rate.and_then(|_| ids_by_owner.pop_last());
+        let light_member =
+            self.rate_profile.light_member_rate.and_then(|_| ids_by_owner.pop_last());
         let (light_owner, light_ids) = light_member.unzip();
         if let Some(owner) = light_owner {
             ids.retain(|id| accounts[id.0 as usize].owner != owner);
         }
-        ensure_input!(ids.len() >= 2, "generated load needs at least 2 accounts, besides those of a light member");
+        ensure_input!(
+            ids.len() >= 2,
+            "generated load needs at least 2 accounts, besides those of a light member"
+        );
         let light_ids = light_ids.unwrap_or_default();
         let members = ids_by_owner.into_values().map(|ids| RankedList::new(ids, self.zipf));
         let members = members.collect::<Result<_, _>>()?;
