@@ -204,7 +204,7 @@ groups:
           severity: critical
         annotations:
           summary: "{{ $labels.instance }} lacks idempotency keys that no reachable validator has"
-          action: "See Key retention in docs/integrator.md."
+          action: "See Key retention in docs/operate/gateway.md."
       - alert: SilverbrookGatewayTokenExpires
         expr: silverbrook_gateway_token_expiry_timestamp_seconds - time() < 14 * 86400
         for: 0m

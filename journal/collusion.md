@@ -1,6 +1,6 @@
 # Attacking the rebuilt replica
 
-A model-made review by an author other than the replica's. Every figure is simulated. [The manual](../docs/simulator.md#measured-bounds) has the
+A model-made review by an author other than the replica's. Every figure is simulated. [The manual](../crates/testing/simulator/README.md#measured-bounds) has the
 results after the fixes, and the attacks that remain.
 
 ## One adversary with parameters

@@ -190,7 +190,7 @@ Model-made. A test without a path is in `crates/commands/cli/tests/end_to_end`, 
 | A seal switches the rules | `seal_switches_the_rules_once_a_quorum_has_upgraded`, with `--features adversary` |
 | Restart after lost disks, or from backups; a low height is refused | The four tests of `epochs/restart.rs` |
 | Repair of the time | `members_pay_and_read_with_correct_clocks`, `nothing_is_paid_twice_while_the_clocks`, with faked clocks |
-| 100 validators; 1,000 epochs | [The measurements](../docs/epochs.md#measurements). The first is one run at 108fd78, and one at 933818e |
+| 100 validators; 1,000 epochs | [The measurements](../docs/internals/epochs.md#measurements). The first is one run at 108fd78, and one at 933818e |
 | P1 to P8 through seals | The simulator's `tests/epochs.rs`. The model check covers safety only. Colluders keep the delay bound through seals on 112 seeds each at 7 and 16 validators. P8 has known failures without seals, which seals do not cure |
 
 ## Not built

@@ -10,7 +10,7 @@ The races had the same cause. Guard keys were derived from contents, so each kin
 
 ## Decision
 
-Compare only what damage leaves alone ([the rule](../docs/settlement.md#the-rule)), and let every checked payment take one lock.
+Compare only what damage leaves alone ([the rule](../docs/integrate/files.md#the-rule)), and let every checked payment take one lock.
 
 | Option | Why not |
 | --- | --- |

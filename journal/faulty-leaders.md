@@ -72,7 +72,7 @@ The changes were measured only together, one run each, and the leaders differed:
 
 - Two tests of `gates.rs` passed on their one seed at 96c2c9c, and failed after four small changes to L4 and aggregation: collusion's longest wait is 4.2 s,
   and p99 is 937 ms after packet loss. Which change moved them was not isolated. They are marked as known failures.
-- [The runs with 400 simulated validators](../docs/simulator.md#measured-bounds) miss P8 or G3 for several kinds of adversary.
+- [The runs with 400 simulated validators](../crates/testing/simulator/README.md#measured-bounds) miss P8 or G3 for several kinds of adversary.
 - On 100 real validators, full batches under overload still saved only 87% of the capacity. Retries on small machines took 1.3 to 6.8 s.
 - A stall limit under 2 `T` or a smaller allowance would remove `selective`, colluding and filling leaders sooner, but an honest one needs up to 1.8 s.
 - L4 takes 3 `T` to judge, so it cannot remove a `starve` leader within a wait of 3.5 s.

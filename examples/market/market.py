@@ -1,7 +1,7 @@
 """A market with collateral, direct debits and all-or-nothing settlement, through four gateways.
 
 Member 0 is the operator. Each other member trades, with a settlement account and a collateral
-account. docs/market.md explains the model, and `run` starts the ledger and the gateways.
+account. docs/integrate/market.md explains the model, and `run` starts the ledger and the gateways.
 """
 
 import json

@@ -1,6 +1,6 @@
 # Delays that remain, and the attempts at them
 
-**Found by** model-made simulations. [The simulator's page](../../docs/simulator.md#known-failures) lists the marked tests, whose limits, seeds and workloads are unchanged.
+**Found by** model-made simulations. [The simulator's page](../../crates/testing/simulator/README.md#known-failures) lists the marked tests, whose limits, seeds and workloads are unchanged.
 All figures are simulated. None of these changes was kept. [The leader's clock](../leader-clock.md) and [backlog recovery](../backlog-recovery.md) have earlier attempts.
 
 ## Faulty leaders that stall
@@ -49,7 +49,7 @@ and the throughput from 162,000 to 96,000 transfers a second, which fails the ot
 
 ## The aggregate's lag
 
-On the seeds that fail, three of the four large machines collude, so the honest capacity is below what [the bound](../../docs/aggregation.md#bound) assumes.
+On the seeds that fail, three of the four large machines collude, so the honest capacity is below what [the bound](../../crates/protocol/aggregation/README.md#bound) assumes.
 False announcements keep the small machines idle until they hedge, at a lag of 23 s or more.
 
 | Change | Result |

@@ -1,6 +1,6 @@
 # A voting log of release 2 names no validator
 
-Found by a model-made review of [the repair of copied logs](store-foreign-voting-record-forks.md). It is a limit, and [the guarantees](../../docs/guarantees.md#assumptions) state it.
+Found by a model-made review of [the repair of copied logs](store-foreign-voting-record-forks.md). It is a limit, and [the guarantees](../../docs/concepts/guarantees.md#assumptions) state it.
 
 **Symptom.** A validator that is seeded with a copy of another's `data_dir`, last written by release 2, votes from that record.
 

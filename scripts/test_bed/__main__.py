@@ -1,4 +1,4 @@
-"""Runs and checks one measurement on several Linux hosts. docs/test-bed.md describes it."""
+"""Runs and checks one measurement on several Linux hosts. scripts/test_bed/README.md describes it."""
 
 import argparse
 import shlex

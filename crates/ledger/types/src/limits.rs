@@ -1,6 +1,6 @@
 //! Protocol limits. Changing one changes the rules version.
 
-/// Version of every signed or stored format. `docs/formats.md` says how to change a format.
+/// Version of every signed or stored format. `crates/ledger/types/README.md` says how to change a format.
 pub const FORMAT_VERSION: u16 = 1;
 /// The latest version of the ledger rules. Each epoch names its own.
 pub const RULES_VERSION: u16 = 2;

@@ -1,6 +1,6 @@
 //! The proof system of circuit 2. It proves the same kind of tables as `silverbrook-stark`, but
 //! commits to no Poseidon2 round, bus fraction or quotient: sumchecks reduce all of those to
-//! evaluations of the remaining columns, which one WHIR proof opens. `docs/proof.md` has the
+//! evaluations of the remaining columns, which one WHIR proof opens. `crates/proof/README.md` has the
 //! protocol and its soundness argument.
 //!
 //! Invariants:

@@ -1,5 +1,5 @@
 //! What both batch circuits share: the constraints of four tables, the buses between them, the size
-//! classes and the statement. `docs/proof.md` has the soundness argument.
+//! classes and the statement. `crates/proof/README.md` has the soundness argument.
 //!
 //! ```text
 //! range <--range-- operation <--memory--> leaf --tree--> tree

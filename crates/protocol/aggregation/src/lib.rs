@@ -3,7 +3,7 @@
 //! The statement to prove is a line of positions: the units of the genesis proof, then one position
 //! per finalized batch. The *aggregate* is a proof from position 0. No validator has a role: each
 //! picks its own tasks from a fixed tree. Claims prevent duplicate work, and a validator whose
-//! aggregate lags ignores them. Comments cite rules A1 to A8 of `docs/aggregation.md`.
+//! aggregate lags ignores them. Comments cite rules A1 to A8 of `crates/protocol/aggregation/README.md`.
 //!
 //! Invariants: only a proof that the [`Verifier`] accepted here is stored, served or used as an
 //! input. A validator verifies at most one proof per request of its own, and runs at most one job at

@@ -1,5 +1,5 @@
 //! Records what clients send to real validators and get back while faults occur, and checks the
-//! record against the promises in `docs/guarantees.md`.
+//! record against the promises in `docs/concepts/guarantees.md`.
 //!
 //! Invariants: the recorder is the ledger's only writer, so it can rebuild every batch; responses
 //! of single validators are stored unverified; the checks use no code of the executor.

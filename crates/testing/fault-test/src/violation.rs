@@ -2,7 +2,7 @@
 
 use serde::Serialize;
 
-/// The promises of `docs/guarantees.md`.
+/// The promises of `docs/concepts/guarantees.md`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 pub enum Promise {
     /// A saved transfer has a certificate, and survives.

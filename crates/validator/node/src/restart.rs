@@ -1,5 +1,5 @@
 //! Proves, checks and finalizes the heights that a halted ledger has ordered, but of which no
-//! certificate has survived (rules D1 and D2 of `docs/epochs.md`).
+//! certificate has survived (rules D1 and D2 of `crates/protocol/recovery/README.md`).
 
 mod archive_import;
 

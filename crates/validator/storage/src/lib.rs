@@ -10,7 +10,7 @@
 //! - The own member's feed and key lanes are never deleted.
 //! - Indexes are derived from the history in the background. No append waits for them or for a read.
 //!
-//! `docs/formats.md` describes the files.
+//! `crates/ledger/types/README.md` describes the files.
 
 mod archive;
 mod archive_directory;

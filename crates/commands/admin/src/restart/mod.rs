@@ -1,5 +1,5 @@
 //! Restarts a ledger whose validators have lost too many voting records to recover by themselves.
-//! This module does the I/O, and `silverbrook_recovery` decides. `docs/epochs.md` has the rules.
+//! This module does the I/O, and `silverbrook_recovery` decides. `crates/protocol/recovery/README.md` has the rules.
 
 mod draft;
 mod proof;

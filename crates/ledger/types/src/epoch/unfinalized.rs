@@ -1,4 +1,4 @@
-//! Which unfinalized batches a restart has to keep (rules D2 and D3 of `docs/epochs.md`).
+//! Which unfinalized batches a restart has to keep (rules D2 and D3 of `crates/protocol/recovery/README.md`).
 //!
 //! Every function takes the `epoch` that the restart finds unfinished, and `base`, the last batch that
 //! has a finality certificate.

@@ -1,4 +1,4 @@
-//! The tables and the verifier of the batch proof of circuit 1. `docs/circuit-1.md` describes it.
+//! The tables and the verifier of the batch proof of circuit 1. `crates/proof/v1/README.md` describes it.
 //!
 //! **Frozen.** The keys of existing ledgers depend on every constraint and on their order.
 //!

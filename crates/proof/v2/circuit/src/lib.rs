@@ -1,5 +1,5 @@
 //! The batch proof of circuit 2: the tables of circuit 1, with quota changes and the member count,
-//! under `silverbrook-multilinear`. `docs/proof.md` describes it.
+//! under `silverbrook-multilinear`. `crates/proof/README.md` describes it.
 //!
 //! Invariants:
 //! - Every public value, and the size class, comes from the caller's statement and never from a proof.

@@ -1,4 +1,4 @@
-//! The bound of `docs/aggregation.md`: a faulty third neither delays the aggregate by 30 s nor slows
+//! The bound of `crates/protocol/aggregation/README.md`: a faulty third neither delays the aggregate by 30 s nor slows
 //! ordering. `FUZZ_FACTOR` multiplies the seeds and generations.
 
 use rayon::prelude::*;

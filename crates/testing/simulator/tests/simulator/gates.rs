@@ -1,4 +1,4 @@
-//! The gates of `docs/simulator.md`, at 30,000 transfers a second and for 45 s from the onset.
+//! The gates of `crates/testing/simulator/README.md`, at 30,000 transfers a second and for 45 s from the onset.
 //! `FUZZ_FACTOR=100` runs 100 seeds at 16 validators, and 10 at 400. All times are simulated.
 
 use clap::ValueEnum;

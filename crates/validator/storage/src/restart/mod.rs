@@ -1,4 +1,4 @@
-//! What a data directory does for the restart of a halted ledger. `docs/epochs.md` numbers the rules.
+//! What a data directory does for the restart of a halted ledger. `crates/protocol/recovery/README.md` numbers the rules.
 
 mod approval;
 mod approval_log;
