@@ -65,7 +65,7 @@ impl ProofSystem for StarkProofSystem {
         let fitting =
             SizeClass::ALL.into_iter().filter(|&class| self.get_cost(class).work_ms <= max_work_ms);
         let class = fitting.fold(SizeClass::ALL[1], SizeClass::max);
-        let rows = prepend_salt_rows(operations);
+        let rows = prepend_salt_rows(&operations[..operations.len().min(class.max_operations())]);
         let length = class.count_fitting_operations(&rows, self.account_count);
         SizeClass::choose_batch_length(&rows[..length], self.account_count)
             .saturating_sub(BatchSalt::ROW_COUNT)

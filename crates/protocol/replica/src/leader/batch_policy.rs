@@ -5,8 +5,8 @@ use std::collections::VecDeque;
 use silverbrook_types::limits::MAX_BATCH_OPERATIONS;
 use silverbrook_types::{Height, Time};
 
+use super::cut::CutSize;
 use super::prover_scheduler::ProverCapacity;
-use crate::job::CutSize;
 use crate::settings::{MIN_INTERVALS_PER_TIMEOUT, Settings};
 use crate::{Config, PacingTuning};
 
