@@ -7,6 +7,8 @@ use std::path::{Path, PathBuf};
 
 use axum::http::uri::{Authority, Uri};
 use serde::{Deserialize, Serialize};
+use silverbrook_read_api::ReadLimits;
+use silverbrook_read_store::GenesisFiles;
 use silverbrook_types::{AddressRecord, Ed25519PublicKey, FormatVersion};
 
 use crate::{NodeError, ReplicaConfig, StorageConfig};
@@ -123,6 +125,13 @@ impl NodeConfig {
         Ok(config)
     }
 
+    pub(crate) fn get_genesis_files(&self) -> GenesisFiles {
+        GenesisFiles {
+            genesis_file: self.genesis_file.clone(),
+            accounts_file: self.accounts_file.clone(),
+        }
+    }
+
     /// Fails if a path is not valid UTF-8.
     pub fn to_toml(&self) -> Result<String, NodeError> {
         toml::to_string(self).map_err(|error| NodeError::Config(error.to_string()))
@@ -181,17 +190,26 @@ fn resolve_thread_count(configured: Option<usize>, default_limit: usize) -> usiz
     configured.unwrap_or(core_count.min(default_limit)).max(1)
 }
 
+impl ApiLimits {
+    pub(crate) fn get_read_limits(self) -> ReadLimits {
+        let Self { max_waiting_reads, max_history_reads, max_account_exports, .. } = self;
+        ReadLimits { max_waiting_reads, max_history_reads, max_account_exports }
+    }
+}
+
 impl Default for ApiLimits {
     fn default() -> Self {
+        let ReadLimits { max_waiting_reads, max_history_reads, max_account_exports } =
+            ReadLimits::default();
         Self {
             max_connections: const { NonZeroU32::new(4096).unwrap() },
             max_connections_per_address: const { NonZeroU32::new(1024).unwrap() },
             max_calls_per_second: const { NonZeroU32::new(50_000).unwrap() },
             max_unverified_requests: const { NonZeroU32::new(4096).unwrap() },
             max_waiters: const { NonZeroU32::new(32_768).unwrap() },
-            max_waiting_reads: const { NonZeroU32::new(8192).unwrap() },
-            max_history_reads: const { NonZeroU32::new(1024).unwrap() },
-            max_account_exports: const { NonZeroU32::new(2).unwrap() },
+            max_waiting_reads,
+            max_history_reads,
+            max_account_exports,
         }
     }
 }

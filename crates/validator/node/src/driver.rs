@@ -12,6 +12,7 @@ use std::time::{Duration, Instant};
 use parking_lot::RwLock;
 use rayon::ThreadPool;
 use silverbrook_network::{Event, Inbox, Lane, Network};
+use silverbrook_read_api::Receipts;
 use silverbrook_replica::{
     Context, Evidence, HistoryResponse, Message, Output, Replica, SubmitError, Time,
 };
@@ -34,7 +35,6 @@ use crate::epochs::{Membership, ReplicaFactory};
 use crate::finalized::{FinalizedEvent, FinalizedHead};
 use crate::metrics::Metrics;
 use crate::proving::{ProverCommand, ProverHandle};
-use crate::receipts::Receipts;
 use crate::stage_timer::StageTimer;
 use crate::state_sync::StateSyncHandle;
 use crate::status::ReplicaView;

@@ -7,8 +7,7 @@ use silverbrook_key_file::KeyKind;
 use silverbrook_selector::CircuitSelector;
 use silverbrook_storage::VotingIdentity;
 use silverbrook_types::{
-    Account, Digest, EpochHistory, EpochState, GenesisDescriptor, ValidatorIndex, ValidatorKeys,
-    decode_accounts_file,
+    Digest, EpochHistory, EpochState, GenesisDescriptor, ValidatorIndex, ValidatorKeys,
 };
 
 use crate::{NodeConfig, NodeError};
@@ -110,10 +109,6 @@ pub(crate) fn read_validator_keys(
 ) -> Result<Vec<Arc<ValidatorKeys>>, NodeError> {
     let seeds = KeyKind::Validator.read_with_pending(&config.key_file)?;
     Ok(seeds.iter().map(|seed| Arc::new(ValidatorKeys::from_seed(seed))).collect())
-}
-
-pub(crate) fn read_genesis_accounts(path: &Path) -> Result<Vec<Account>, NodeError> {
-    decode_accounts_file(&read_file(path)?).map_err(|error| NodeError::from_file(path, error))
 }
 
 fn read_file(path: &Path) -> Result<Vec<u8>, NodeError> {

@@ -15,43 +15,34 @@ mod admission;
 #[cfg(feature = "adversary")]
 pub mod adversary;
 mod aggregation;
-mod blocking_pool;
-mod clock;
 mod config;
 mod driver;
 mod driver_handle;
 mod epochs;
-mod error;
-mod finalized;
 mod health;
 mod http;
 mod identity;
 mod key_conflicts;
-mod maintenance;
 mod memory;
-mod metrics;
 mod node;
+mod notifier;
 mod predecessor;
 mod proof_system;
 mod proving;
-mod read_store;
-mod receipts;
+mod repairs;
 mod request_filter;
 mod restart;
 mod stage_timer;
 mod state_sync;
 mod status;
 mod status_metrics;
-mod storage_config;
 mod storage_writer;
 mod submission;
-mod supervisor;
 mod wiring;
 mod write_monitor;
 
 pub use config::{AccessConfig, AdvertiseConfig, ApiLimits, NodeConfig, ThreadConfig};
 pub use epochs::fetch_peer_epochs;
-pub use error::NodeError;
 pub use http::build_openapi_document;
 pub use identity::read_genesis;
 pub use node::{Node, init_data_dir, run_node};
@@ -61,5 +52,8 @@ pub use restart::{
     UnfinalizedHeights, create_unsigned_certificate, load_validator_keys, prepare_voting,
     prove_archived_heights, read_identity_keys,
 };
+use silverbrook_read_store as read_store;
+pub use silverbrook_read_store::StorageConfig;
 pub use silverbrook_replica::{Config as ReplicaConfig, Evidence};
-pub use storage_config::StorageConfig;
+pub use silverbrook_runtime::NodeError;
+use silverbrook_runtime::{blocking_pool, clock, finalized, metrics, supervisor};

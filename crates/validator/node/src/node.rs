@@ -165,7 +165,13 @@ impl Node {
         let head = get_finalized_head(&recovered.state);
         let jobs = supervisor.build_pool("job", Priority::Voting, threads.get_job_count())?;
         let accounts = jobs.install(|| {
-            CertifiedState::restore(&config, &identity, &storage, recovered.snapshot, head.height)
+            CertifiedState::restore(
+                &config.get_genesis_files(),
+                &epochs,
+                &storage,
+                recovered.snapshot,
+                head.height,
+            )
         })?;
         recovered.state.owners = storage.record_owners(accounts.state.accounts());
         storage.start_own_log(identity.index.into())?;

@@ -20,10 +20,10 @@ use silverbrook_types::{
 };
 
 pub use self::archive_import::prove_archived_heights;
-use crate::identity::{Identity, read_genesis_accounts, read_validator_keys};
+use crate::identity::{Identity, read_validator_keys};
 use crate::metrics::Metrics;
 use crate::proof_system::{StarkProofSystem, select_circuits};
-use crate::read_store::{apply_finalized_batch, check_root};
+use crate::read_store::{apply_finalized_batch, check_root, read_genesis_accounts};
 use crate::{NodeConfig, NodeError};
 
 /// In each method, the heights belong to the latest epoch of `epochs`.

@@ -9,6 +9,7 @@ use rayon::ThreadPool;
 use silverbrook_health::ReportExchange;
 use silverbrook_network::{Inboxes, Network};
 use silverbrook_peers::PeerTable;
+use silverbrook_read_api::Receipts;
 use silverbrook_storage::Storage;
 use silverbrook_types::Height;
 use tokio::net::TcpListener;
@@ -26,11 +27,13 @@ use crate::finalized::{FINALIZED_EVENT_CAPACITY, FinalizedHead};
 use crate::health::{self, HealthHandle, start_health};
 use crate::http::{self, AccessControl};
 use crate::identity::Identity;
-use crate::maintenance::{self, start_maintenance};
+use crate::key_conflicts::KeyConflicts;
 use crate::metrics::Metrics;
+use crate::notifier::run_notifier;
 use crate::proving::{self, ProverHandle};
+use crate::read_store::maintenance::{self, start_maintenance};
 use crate::read_store::{self, CertifiedState, ReadStore, run_applier};
-use crate::receipts::{Receipts, run_notifier};
+use crate::repairs::{self, start_repairs};
 use crate::state_sync::{self, StateSyncHandle};
 use crate::status::{self, ReplicaView};
 use crate::storage_writer::{self, StorageWriter};
@@ -68,6 +71,7 @@ pub(crate) fn start_services(resources: Resources) -> Result<(), NodeError> {
     let (driver, driver_channels) = DriverHandle::new(peers);
     let read_store = Arc::new(ReadStore::new(resources.accounts));
     let receipts = Arc::new(Receipts::new(identity.epochs.genesis_root()));
+    let key_conflicts = Arc::new(KeyConflicts::default());
     let request_filter = Arc::new(RwLock::new(create_request_filter(head)));
     let replica_view = Arc::new(RwLock::new(ReplicaView::default()));
     let finalized_events = broadcast::Sender::new(FINALIZED_EVENT_CAPACITY);
@@ -92,13 +96,18 @@ pub(crate) fn start_services(resources: Resources) -> Result<(), NodeError> {
     });
     start_epoch_service(&handles, &api_runtime);
 
-    let notify =
-        run_notifier(receipts.clone(), request_filter.clone(), finalized_events.subscribe());
+    let notify = run_notifier(
+        receipts.clone(),
+        key_conflicts.clone(),
+        request_filter.clone(),
+        finalized_events.subscribe(),
+    );
     supervisor.spawn_task("notifier", &api_runtime, notify);
 
     let handles = Arc::new(read_store::Handles {
-        config: config.clone(),
-        identity: identity.clone(),
+        config: config.storage.clone(),
+        genesis_files: config.get_genesis_files(),
+        epochs: identity.epochs.clone(),
         supervisor: supervisor.clone(),
         metrics: metrics.clone(),
         storage: storage.clone(),
@@ -109,11 +118,21 @@ pub(crate) fn start_services(resources: Resources) -> Result<(), NodeError> {
     let apply = move || run_applier(&handles, events, &runtime);
     supervisor.spawn_thread("applier", Priority::Background, apply)?;
 
-    start_maintenance(&Arc::new(maintenance::Handles {
-        driver: driver.clone(),
-        metrics: metrics.clone(),
+    start_repairs(&Arc::new(repairs::Handles {
         config: config.clone(),
         identity: identity.clone(),
+        supervisor: supervisor.clone(),
+        storage: storage.clone(),
+        driver: driver.clone(),
+    }))?;
+
+    let heartbeat_driver = driver.clone();
+    start_maintenance(&Arc::new(maintenance::Handles {
+        request_heartbeat: Box::new(move || heartbeat_driver.request_heartbeat()),
+        metrics: metrics.clone(),
+        config: config.storage.clone(),
+        data_dir: config.data_dir.clone(),
+        epochs: identity.epochs.clone(),
         supervisor: supervisor.clone(),
         storage: storage.clone(),
         read_store: read_store.clone(),
@@ -259,6 +278,7 @@ pub(crate) fn start_services(resources: Resources) -> Result<(), NodeError> {
         driver,
         read_store,
         receipts,
+        key_conflicts,
         replica_view,
         finalized_events,
         finalized_head,

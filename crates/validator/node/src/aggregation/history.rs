@@ -14,8 +14,9 @@ use silverbrook_selector::{
 use silverbrook_storage::Storage;
 use silverbrook_types::{Account, FinalizedBatch, GenesisDescriptor, Height, SignedProof, encode};
 
-use crate::identity::{Identity, read_genesis_accounts};
+use crate::identity::Identity;
 use crate::metrics::Metrics;
+use crate::read_store::read_genesis_accounts;
 
 type Result<T, E = Box<dyn Error>> = std::result::Result<T, E>;
 

@@ -59,7 +59,8 @@ impl ReplicaFactory {
             self.create_context(&state),
             configure_replica(&self.config.replica, &state.descriptor)?,
         );
-        Ok(Some((Replica::new(context.clone(), config, recovered, rand::random(), now)?, context)))
+        let replica = Replica::new(context.clone(), config, recovered, rand::random(), now);
+        Ok(Some((replica.map_err(convert_recovery_error)?, context)))
     }
 
     /// `next` is the epoch after that of `sealed`.
@@ -71,7 +72,8 @@ impl ReplicaFactory {
     ) -> Result<(Replica, Context), NodeError> {
         let (context, config) =
             (self.create_context(next), configure_replica(&self.config.replica, &next.descriptor)?);
-        Ok((sealed.start_next_epoch(now, context.clone(), config)?, context))
+        let replica = sealed.start_next_epoch(now, context.clone(), config);
+        Ok((replica.map_err(convert_recovery_error)?, context))
     }
 
     fn create_context(&self, state: &EpochState) -> Context {
@@ -100,4 +102,8 @@ pub(crate) fn list_retired_validators(
         later.descriptor.members[validator.as_usize()].validator_key.as_ref() != Some(key)
     });
     retired.map(|(validator, _)| validator).collect()
+}
+
+fn convert_recovery_error(error: silverbrook_replica::RecoveryError) -> NodeError {
+    NodeError::Recovery(error.to_string())
 }

@@ -1,76 +1,21 @@
-//! The epoch chain, and the changes that extend it.
+//! The changes that extend the epoch chain.
 
 use std::sync::Arc;
 
+use axum::Extension;
 use axum::body::Bytes;
 use axum::extract::State;
-use axum::{Extension, Json};
 use silverbrook_api::server::{ProblemResponse, Query};
-use silverbrook_api::{EmptyQuery, ErrorCode, WaitQuery, paths};
+use silverbrook_api::{ErrorCode, WaitQuery, paths};
+use silverbrook_read_api::{ApiError, Binary, compute_deadline, decode_body};
 use silverbrook_types::limits::MAX_CLOCK_DRIFT_MS;
-use silverbrook_types::{Action, ApprovedChange, Authority, Epoch, EpochPage};
+use silverbrook_types::{Action, ApprovedChange, Authority};
 use tokio::time::timeout_at;
 
 use super::ApiState;
-use super::limits::compute_deadline;
 use super::rate_limit::{Caller, VERIFICATION_COST};
-use super::response::{ApiError, Binary, Borsh, decode_body};
 use crate::clock::get_timestamp_ms;
 use crate::driver_handle::Input;
-
-#[derive(serde::Serialize, utoipa::ToSchema)]
-pub(super) struct MemberSummary {
-    name: String,
-    /// False once the member was removed.
-    is_validator: bool,
-    is_frozen: bool,
-}
-
-#[derive(serde::Deserialize, utoipa::IntoParams)]
-#[serde(deny_unknown_fields)]
-#[into_params(parameter_in = Query)]
-pub(super) struct EpochsQuery {
-    /// The latest epoch that the caller knows. Default: 0.
-    #[serde(default)]
-    from_epoch: u32,
-}
-
-/// Read the epoch chain
-///
-/// Returns the seals from that of `from_epoch` on, up to about 1 MiB, and the addresses that validators
-/// have published. Each seal verifies under the keys that the earlier ones lead to.
-#[utoipa::path(get, path = paths::EPOCHS, tag = "epochs", params(EpochsQuery),
-    responses(ProblemResponse, (status = 200, description = "A Borsh `EpochPage`",
-        body = Binary, content_type = "application/octet-stream")))]
-pub(super) async fn get_epochs(
-    State(api): ApiState,
-    Query(query): Query<EpochsQuery>,
-) -> Result<Borsh<EpochPage>, ApiError> {
-    // Rule D5: until a restart is confirmed, another may replace it. A client takes it as final.
-    let committee = &api.handles.identity.epochs.get_latest().committee;
-    if committee.follows_binding_restart()
-        && api.handles.storage.get_finalized_height() <= committee.start_header().height
-    {
-        api.get_ready_height()?;
-    }
-    Ok(Borsh(api.handles.membership.get_page(Epoch(query.from_epoch))))
-}
-
-/// List the members of the latest epoch
-#[utoipa::path(get, path = paths::MEMBERS, tag = "epochs",
-    responses(ProblemResponse, (status = 200, description = "By index", body = Vec<MemberSummary>)))]
-pub(super) async fn get_members(
-    State(api): ApiState,
-    _: Query<EmptyQuery>,
-) -> Json<Vec<MemberSummary>> {
-    let latest = api.handles.identity.epochs.get_latest();
-    let members = latest.descriptor.members.iter().map(|record| MemberSummary {
-        name: record.name.clone(),
-        is_validator: record.validator_key.is_some(),
-        is_frozen: record.is_frozen,
-    });
-    Json(members.collect())
-}
 
 /// Submit an approved change
 ///

@@ -1,18 +1,12 @@
 //! The HTTP API. It has its own runtime, at a lower priority than voting.
 
 mod access;
-mod accounts;
+mod call_limits;
 mod epochs;
-mod export;
-mod grants;
-mod history;
-mod history_path;
-mod lanes;
-mod limits;
 mod operator;
 mod rate_limit;
 mod requests;
-mod response;
+mod source;
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -24,6 +18,7 @@ use silverbrook_api::Problem;
 use silverbrook_api::server::add_fallbacks;
 use silverbrook_http_server::{Encryption, Server, ServerLimits};
 use silverbrook_network::Network;
+use silverbrook_read_api::{self as read_api, ReadApi, Receipts};
 use silverbrook_storage::Storage;
 use silverbrook_types::limits::MAX_REQUEST_BYTES;
 use silverbrook_types::{Height, SignedRequest};
@@ -35,7 +30,7 @@ use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 pub(crate) use self::access::AccessControl;
-use self::limits::Limits;
+use self::call_limits::Limits;
 use crate::admission::run_admission;
 use crate::aggregation::AggregationHandle;
 use crate::blocking_pool::BlockingPool;
@@ -44,9 +39,9 @@ use crate::epochs::Membership;
 use crate::finalized::{FinalizedEvent, FinalizedHead};
 use crate::health::HealthHandle;
 use crate::identity::Identity;
+use crate::key_conflicts::KeyConflicts;
 use crate::metrics::Metrics;
 use crate::read_store::ReadStore;
-use crate::receipts::Receipts;
 use crate::status::ReplicaView;
 use crate::submission::Reply;
 use crate::supervisor::{Priority, Supervisor};
@@ -67,6 +62,7 @@ pub(crate) struct Handles {
     pub driver: DriverHandle,
     pub read_store: Arc<ReadStore>,
     pub receipts: Arc<Receipts>,
+    pub key_conflicts: Arc<KeyConflicts>,
     pub replica_view: Arc<RwLock<ReplicaView>>,
     pub finalized_events: broadcast::Sender<FinalizedEvent>,
     pub finalized_head: watch::Sender<FinalizedHead>,
@@ -82,6 +78,7 @@ struct Api {
     server: Server,
     access: Arc<AccessControl>,
     handles: Arc<Handles>,
+    reads: Arc<ReadApi>,
     limits: Limits,
     admission_queue: Sender<(SignedRequest, Reply)>,
 }
@@ -102,6 +99,7 @@ struct ApiDocument;
 /// The document that a validator serves at `/openapi.json`.
 pub fn build_openapi_document() -> utoipa::openapi::OpenApi {
     let mut document = build_routes().into_openapi();
+    document.merge(read_api::build_routes().into_openapi());
     access::describe_access(&mut document);
     document
 }
@@ -130,9 +128,13 @@ pub(crate) fn start_server(
         ..ServerLimits::default()
     });
     let encryption = Encryption::Optional(access.create_tls_identity()?);
-    let api = Arc::new(Api { server, access, handles: handles.clone(), limits, admission_queue });
-    let router = Router::from(build_routes()).merge(operator::build_asset_routes());
-    let router = router.route_layer(axum::middleware::from_fn(limits::run_as_caller));
+    let reads = Arc::new(create_read_api(handles));
+    let read_routes = Router::from(read_api::build_routes()).with_state(reads.clone());
+    let api =
+        Arc::new(Api { server, access, handles: handles.clone(), reads, limits, admission_queue });
+    let router =
+        Router::from(build_routes()).merge(read_routes).merge(operator::build_asset_routes());
+    let router = router.route_layer(axum::middleware::from_fn(read_api::run_as_caller));
     let router = add_fallbacks(router).with_state(api.clone());
     #[cfg(feature = "adversary")]
     let router = crate::adversary::add_response_forgery(router, handles.identity.index);
@@ -150,33 +152,28 @@ pub(crate) fn start_server(
     })
 }
 
+fn create_read_api(handles: &Arc<Handles>) -> ReadApi {
+    let read_handles = read_api::Handles {
+        source: handles.clone(),
+        epochs: handles.identity.epochs.clone(),
+        supervisor: handles.supervisor.clone(),
+        storage: handles.storage.clone(),
+        blocking_pool: handles.blocking_pool.clone(),
+        read_store: handles.read_store.clone(),
+        receipts: handles.receipts.clone(),
+        finalized_events: handles.finalized_events.clone(),
+        finalized_head: handles.finalized_head.clone(),
+        has_aggregate: handles.aggregation.has_aggregate.clone(),
+        aggregated_height: handles.aggregated_height.clone(),
+    };
+    ReadApi::new(read_handles, handles.config.limits.get_read_limits())
+}
+
 fn build_routes() -> OpenApiRouter<Arc<Api>> {
     OpenApiRouter::with_openapi(ApiDocument::openapi())
         .routes(routes!(access::get_tls_certificate))
         .routes(routes!(requests::submit_request))
-        .routes(routes!(requests::get_receipt))
-        .routes(routes!(accounts::get_account))
-        .routes(routes!(accounts::get_account_proof))
-        .routes(routes!(accounts::get_accounts))
-        .routes(routes!(accounts::get_past_accounts))
-        .routes(routes!(accounts::find_height))
-        .routes(routes!(accounts::get_certificate))
-        .routes(routes!(grants::prove_grants))
-        .routes(routes!(history::get_request))
-        .routes(routes!(history::get_statement))
-        .routes(routes!(history::get_feed))
-        .routes(routes!(history::get_headers))
-        .routes(routes!(history_path::get_history_path))
-        .routes(routes!(history_path::get_evidence_path))
-        .routes(routes!(lanes::get_key_page))
-        .routes(routes!(lanes::get_transfer_page))
-        .routes(routes!(lanes::search_payments))
-        .routes(routes!(lanes::get_call_receipt))
-        .routes(routes!(history::get_audit_bundle))
-        .routes(routes!(epochs::get_epochs))
-        .routes(routes!(epochs::get_members))
         .routes(routes!(epochs::submit_change))
-        .routes(routes!(operator::get_genesis))
         .routes(routes!(operator::get_status))
         .routes(routes!(operator::get_activity))
         .routes(routes!(operator::get_metrics))

@@ -1,4 +1,4 @@
-//! Genesis, status, metrics, health and the status page.
+//! Status, metrics, health and the status page.
 
 use std::sync::Arc;
 
@@ -10,9 +10,8 @@ use axum::{Json, Router};
 use bytes::Bytes;
 use silverbrook_api::server::{ProblemResponse, Query};
 use silverbrook_api::{Activity, EmptyQuery, ErrorCode, NodeStatus, paths};
-use silverbrook_types::GenesisDescriptor;
+use silverbrook_read_api::ApiError;
 
-use super::response::ApiError;
 use super::{Api, ApiState, build_openapi_document};
 use crate::status::build_status;
 use crate::status_metrics::StatusMetrics;
@@ -40,18 +39,6 @@ pub(super) fn build_asset_routes() -> Router<Arc<Api>> {
         ];
         router.route(path, get(move |_: Query<EmptyQuery>| async { (headers, body) }))
     })
-}
-
-/// Read the genesis descriptor
-///
-/// Its digest is the genesis root, so a client that knows the root can check it.
-#[utoipa::path(get, path = paths::GENESIS, tag = "ledger",
-    responses(ProblemResponse, (status = 200, description = "The descriptor", body = Object)))]
-pub(super) async fn get_genesis(
-    State(api): ApiState,
-    _: Query<EmptyQuery>,
-) -> Json<GenesisDescriptor> {
-    Json(api.handles.identity.epochs.genesis().clone())
 }
 
 /// Read the validator's status, with the diagnosis of any stall

@@ -1,38 +1,29 @@
-//! Submitting a request, and waiting for its receipt.
+//! Submitting a request.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use axum::body::Bytes;
 use axum::extract::State;
 use axum::http::HeaderMap;
-use silverbrook_api::server::{Path, ProblemResponse, Query};
-use silverbrook_api::{
-    Certified, ErrorCode, Problem, RETRY_HEADER, RequestStatus, WaitQuery, paths,
-};
+use silverbrook_api::server::{ProblemResponse, Query};
+use silverbrook_api::{ErrorCode, Problem, RETRY_HEADER, RequestStatus, WaitQuery, paths};
+use silverbrook_read_api::{ApiError, Binary, Borsh, compute_deadline, decode_body};
 use silverbrook_replica::{KeyError, SubmitError};
-use silverbrook_storage::RequestLookup;
 use silverbrook_types::limits::MAX_EXPIRY_MS;
 use silverbrook_types::{
-    FinalizedBatch, MemberIndex, MemberRegistry, Receipt, RequestError, RequestId, RequestKey,
-    RulesError, Signed, SignedRequest,
+    MemberIndex, MemberRegistry, RequestError, RequestKey, RulesError, Signed, SignedRequest,
 };
 use tokio::sync::oneshot;
-use tokio::time::{sleep, sleep_until, timeout, timeout_at};
+use tokio::time::{sleep, sleep_until};
 
-use super::limits::compute_deadline;
-use super::response::{ApiError, Binary, Borsh, decode_body};
 use super::{Api, ApiState};
 use crate::admission::{
     CONFLICT_WINDOW_MS, look_up_new_request, look_up_request, look_up_retired_request,
 };
-use crate::clock::get_unix_ms;
 use crate::submission::{Admission, Reply, RequestSummary};
 
 /// How often a waiting call searches a history that was incomplete.
 const SEARCH_INTERVAL: Duration = Duration::from_millis(500);
-/// How often a call that waits for a timestamp asks for an empty batch.
-const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(250);
 
 /// Submit a signed request and wait for its result
 ///
@@ -55,7 +46,7 @@ pub(super) async fn submit_request(
     match request.request.check_form(members) {
         // A restart can discard the seal of the request's rules. Its absence must stay provable.
         Ok(()) | Err(RequestError::Rules(RulesError::NotActive { .. })) => {}
-        Err(error) => return Err(error.into()),
+        Err(error) => return Err(convert_request_error(error)),
     }
     let summary = RequestSummary {
         key: request.request.key,
@@ -65,8 +56,7 @@ pub(super) async fn submit_request(
 
     let _waiter_permit = api.limits.waiters.try_acquire()?;
     let mut waiter = api.handles.receipts.register_waiter(summary.key);
-    let mut conflict =
-        api.handles.receipts.key_conflicts.register_waiter(&request.request, summary.digest);
+    let mut conflict = api.handles.key_conflicts.register_waiter(&request.request, summary.digest);
     let (sender, admission) = oneshot::channel();
     let reply = Reply { summary, sender, _permit: permit };
     api.admission_queue.send((request, reply)).ok();
@@ -83,8 +73,8 @@ pub(super) async fn submit_request(
         let receipt = tokio::select! {
             biased;
             receipt = waiter.wait_for_receipt() => receipt,
-            error = conflict.wait_for_conflict() => return Err(error.into()),
-            () = api.wait_for_timestamp(summary.expiry_ms) => None,
+            error = conflict.wait_for_conflict() => return Err(convert_key_error(error)),
+            () = api.reads.wait_for_timestamp(summary.expiry_ms) => None,
             () = api.wait_for_key_change(members, summary.key.member) => {
                 let search = api.run_blocking(move |handles| {
                     let error = RequestError::Signature(summary.key.member);
@@ -125,92 +115,12 @@ pub(super) async fn submit_request(
     Ok(Borsh(api.convert_admission(admission, summary.key).await?))
 }
 
-/// Look up or wait for the receipt of a request
-///
-/// Returns the first request that the member saved under the id, at any age.
-#[utoipa::path(get, path = paths::RECEIPT, tag = "requests",
-    params(("member" = u16, Path), ("id" = String, Path, description = "32 hexadecimal digits"),
-        WaitQuery),
-    responses(ProblemResponse, (status = 200, description = "A Borsh `Certified<Receipt>`",
-        body = Binary, content_type = "application/octet-stream")))]
-pub(super) async fn get_receipt(
-    State(api): ApiState,
-    Path((member, id)): Path<(MemberIndex, RequestId)>,
-    Query(query): Query<WaitQuery>,
-) -> Result<Borsh<Certified<Receipt>>, ApiError> {
-    let (key, deadline) = (RequestKey { member, id }, compute_deadline(query.wait_ms));
-    let _permit = api.limits.waiting_reads.try_acquire()?;
-    let mut waiter = api.handles.receipts.register_waiter(key);
-    let receipt = match api.find_first_request(key).await? {
-        Some((batch, request_index)) => api.build_receipt(batch, request_index).await?,
-        None => timeout_at(deadline, waiter.wait_for_receipt())
-            .await
-            .map_err(|_| create_unknown_request_error(key))?
-            .ok_or_else(ApiError::new_not_ready)?,
-    };
-    Ok(Borsh(receipt))
-}
-
-pub(super) fn create_unknown_request_error(key: RequestKey) -> ApiError {
-    let detail = format!("no finalized batch holds request {} of member {}", key.id, key.member);
-    ApiError::new(ErrorCode::UnknownRequest, detail)
-}
-
 impl Api {
-    pub(super) fn check_member(&self, member: MemberIndex) -> Result<(), ApiError> {
-        let member_count = self.handles.identity.epochs.get_latest().members.member_count();
-        if member.as_usize() >= member_count {
-            let detail = format!("member {member} does not exist: the ledger has {member_count}");
-            return Err(ApiError::new(ErrorCode::UnknownMember, detail));
-        }
-        Ok(())
-    }
-
-    /// The batch of the first request with `key`, and the request's index in it.
-    pub(super) async fn find_first_request(
-        &self,
-        key: RequestKey,
-    ) -> Result<Option<(Arc<FinalizedBatch>, usize)>, ApiError> {
-        self.check_member(key.member)?;
-        self.get_ready_height()?;
-        match self.run_blocking(move |all| Ok(all.storage.find_request(key, 0, |_| true)?)).await? {
-            RequestLookup::Found { batch, request_index } => Ok(Some((batch, request_index))),
-            RequestLookup::Absent { .. } => Ok(None),
-        }
-    }
-
-    async fn build_receipt(
-        &self,
-        batch: Arc<FinalizedBatch>,
-        request_index: usize,
-    ) -> Result<Certified<Receipt>, ApiError> {
-        let height = batch.header().height;
-        if let Some(receipt) = self.handles.receipts.get_cached_receipt(height, request_index) {
-            return Ok(receipt);
-        }
-        let build = self.run_blocking(move |all| {
-            let receipt = all.receipts.build_receipt(&batch, request_index);
-            receipt.ok_or_else(|| ApiError::new_internal("a stored batch lacks its outcomes"))
-        });
-        build.await
-    }
-
     /// Returns once a request of `member` that is valid in `members` no longer is.
     async fn wait_for_key_change(&self, members: &MemberRegistry, member: MemberIndex) {
         let mut epochs = self.handles.membership.subscribe_epoch();
         let get_latest = || self.handles.identity.epochs.get_latest();
         epochs.wait_for(|_| !get_latest().members.has_same_key(members, member)).await.ok();
-    }
-
-    /// Returns once a finalized timestamp is past `time_ms`. An idle ledger finalizes an empty batch.
-    pub(super) async fn wait_for_timestamp(&self, time_ms: u64) {
-        let unix_ms = self.handles.identity.epochs.get_clock().to_unix_ms(time_ms);
-        sleep(Duration::from_millis(unix_ms.saturating_sub(get_unix_ms()))).await;
-        let mut head = self.handles.finalized_head.subscribe();
-        while head.borrow_and_update().timestamp_ms <= time_ms {
-            self.handles.driver.request_heartbeat();
-            timeout(HEARTBEAT_INTERVAL, head.changed()).await.ok();
-        }
     }
 
     async fn convert_admission(
@@ -223,9 +133,9 @@ impl Api {
             Admission::Undecided | Admission::Unsearched | Admission::Withheld => {
                 Ok(RequestStatus::Pending)
             }
-            Admission::Saved { batch, request_index } => {
-                Ok(RequestStatus::Saved(Box::new(self.build_receipt(batch, request_index).await?)))
-            }
+            Admission::Saved { batch, request_index } => Ok(RequestStatus::Saved(Box::new(
+                self.reads.build_receipt(batch, request_index).await?,
+            ))),
             Admission::Absent(statement) => {
                 let domain = identity.epochs.get_latest().committee.domain();
                 Ok(RequestStatus::Absent(Signed::new(
@@ -239,8 +149,8 @@ impl Api {
                 ErrorCode::RequestConflict,
                 format!("member {} has saved other contents under id {}", key.member, key.id),
             )),
-            Admission::Refused(SubmitError::Invalid(error)) => Err(error.into()),
-            Admission::Refused(SubmitError::Key(error)) => Err(error.into()),
+            Admission::Refused(SubmitError::Invalid(error)) => Err(convert_request_error(error)),
+            Admission::Refused(SubmitError::Key(error)) => Err(convert_key_error(error)),
             Admission::Refused(SubmitError::NotReady) => Err(ApiError::new_not_ready()),
             Admission::Refused(SubmitError::Overloaded { retry_after_ms }) => {
                 let problem =
@@ -252,31 +162,27 @@ impl Api {
     }
 }
 
-impl From<RequestError> for ApiError {
-    fn from(error: RequestError) -> Self {
-        let code = match error {
-            RequestError::Signature(_) => ErrorCode::InvalidSignature,
-            RequestError::ExpiryTooLate { .. } => ErrorCode::ExpiryTooLate,
-            // The id's first request may have been saved within the conflict window.
-            RequestError::IdExpiry { expiry_ms, id_expiry_ms }
-                if expiry_ms.abs_diff(id_expiry_ms) <= CONFLICT_WINDOW_MS + 2 * MAX_EXPIRY_MS =>
-            {
-                ErrorCode::RequestConflict
-            }
-            RequestError::WrongTimeline => ErrorCode::WrongTimeline,
-            RequestError::Rules(RulesError::NotActive { .. }) => ErrorCode::RulesNotActive,
-            _ => ErrorCode::InvalidRequest,
-        };
-        Self::new(code, error)
-    }
+fn convert_key_error(error: KeyError) -> ApiError {
+    let code = match error {
+        KeyError::Conflict { .. } => ErrorCode::KeyConflict,
+        KeyError::StaleCheckedHeight { .. } => ErrorCode::StaleCheckedHeight,
+    };
+    ApiError::new(code, error)
 }
 
-impl From<KeyError> for ApiError {
-    fn from(error: KeyError) -> Self {
-        let code = match error {
-            KeyError::Conflict { .. } => ErrorCode::KeyConflict,
-            KeyError::StaleCheckedHeight { .. } => ErrorCode::StaleCheckedHeight,
-        };
-        Self::new(code, error)
-    }
+fn convert_request_error(error: RequestError) -> ApiError {
+    let code = match error {
+        RequestError::Signature(_) => ErrorCode::InvalidSignature,
+        RequestError::ExpiryTooLate { .. } => ErrorCode::ExpiryTooLate,
+        // The id's first request may have been saved within the conflict window.
+        RequestError::IdExpiry { expiry_ms, id_expiry_ms }
+            if expiry_ms.abs_diff(id_expiry_ms) <= CONFLICT_WINDOW_MS + 2 * MAX_EXPIRY_MS =>
+        {
+            ErrorCode::RequestConflict
+        }
+        RequestError::WrongTimeline => ErrorCode::WrongTimeline,
+        RequestError::Rules(RulesError::NotActive { .. }) => ErrorCode::RulesNotActive,
+        _ => ErrorCode::InvalidRequest,
+    };
+    ApiError::new(code, error)
 }

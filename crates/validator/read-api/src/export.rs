@@ -1,0 +1,106 @@
+//! A large response body that gives up its memory and its permit at a deadline.
+//!
+//! A connection does not poll a body while its client is not reading, so a timer drops the content.
+
+use std::io::{Error, ErrorKind};
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use bytes::Bytes;
+use hyper::body::{Body, Frame, SizeHint};
+use parking_lot::Mutex;
+use silverbrook_fair_semaphore::FairPermit;
+
+const BASE_TIMEOUT: Duration = Duration::from_secs(5);
+const MIN_BYTES_PER_SECOND: f64 = 500_000.0;
+/// Each frame is a copy, so that a connection's write queue does not keep the content allocated.
+const FRAME_BYTES: usize = 64 << 10;
+
+type Content = (Vec<u8>, FairPermit);
+
+pub(crate) struct ExportBody {
+    /// `None` after the deadline.
+    content: Arc<Mutex<Option<Content>>>,
+    remaining_bytes: usize,
+}
+
+impl ExportBody {
+    pub fn new(bytes: Vec<u8>, permit: FairPermit) -> Self {
+        let transfer_time = Duration::from_secs_f64(bytes.len() as f64 / MIN_BYTES_PER_SECOND);
+        Self::with_timeout(bytes, permit, BASE_TIMEOUT + transfer_time)
+    }
+
+    fn with_timeout(bytes: Vec<u8>, permit: FairPermit, timeout: Duration) -> Self {
+        let remaining_bytes = bytes.len();
+        let content = Arc::new(Mutex::new(Some((bytes, permit))));
+        let weak_content = Arc::downgrade(&content);
+        tokio::spawn(async move {
+            tokio::time::sleep(timeout).await;
+            if let Some(content) = weak_content.upgrade() {
+                *content.lock() = None;
+            }
+        });
+        Self { content, remaining_bytes }
+    }
+
+    fn take_frame(&mut self) -> Result<Frame<Bytes>, Error> {
+        let content = self.content.lock();
+        let (bytes, _) = content.as_ref().ok_or(ErrorKind::TimedOut)?;
+        let length = self.remaining_bytes.min(FRAME_BYTES);
+        let data = Bytes::copy_from_slice(&bytes[bytes.len() - self.remaining_bytes..][..length]);
+        self.remaining_bytes -= length;
+        Ok(Frame::data(data))
+    }
+}
+
+impl Body for ExportBody {
+    type Data = Bytes;
+    type Error = Error;
+
+    fn poll_frame(
+        mut self: Pin<&mut Self>,
+        _: &mut Context<'_>,
+    ) -> Poll<Option<Result<Frame<Bytes>, Error>>> {
+        Poll::Ready((self.remaining_bytes > 0).then(|| self.take_frame()))
+    }
+
+    fn size_hint(&self) -> SizeHint {
+        SizeHint::with_exact(self.remaining_bytes as u64)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use http_body_util::BodyExt;
+    use silverbrook_fair_semaphore::FairSemaphore;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn body_read_before_the_deadline_is_complete_and_returns_its_permit() {
+        let permits = FairSemaphore::new(1);
+        let expected: Vec<_> = (0..2 * FRAME_BYTES + 7).map(|index| (index % 251) as u8).collect();
+        let permit = permits.acquire(()).await;
+        let body = ExportBody::with_timeout(expected.clone(), permit, Duration::from_secs(3600));
+        assert!(permits.is_share_in_use(&()));
+        assert_eq!(body.collect().await.unwrap().to_bytes(), expected);
+        assert!(!permits.is_share_in_use(&()));
+    }
+
+    #[tokio::test]
+    async fn unread_body_returns_its_permit_at_the_deadline_and_then_fails() {
+        let permits = FairSemaphore::new(1);
+        let permit = permits.acquire(()).await;
+        let mut body = ExportBody::with_timeout(vec![0; 2 * FRAME_BYTES], permit, Duration::ZERO);
+        let _queued_frame = body.take_frame().unwrap();
+        let release = async {
+            while permits.is_share_in_use(&()) {
+                tokio::task::yield_now().await;
+            }
+        };
+        assert!(tokio::time::timeout(Duration::from_secs(90), release).await.is_ok());
+        assert_eq!(body.collect().await.unwrap_err().kind(), ErrorKind::TimedOut);
+    }
+}

@@ -1,0 +1,180 @@
+//! Maintenance of the data directory: scans for damage, lost snapshots, archives and pruning.
+
+use std::ops::ControlFlow;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use silverbrook_runtime::NodeError;
+use silverbrook_runtime::metrics::Metrics;
+use silverbrook_runtime::supervisor::{Priority, Supervisor};
+use silverbrook_storage::{
+    Storage, StorageError, adopt_archive_directory, extend_archives, find_archived_opening,
+    prune_history,
+};
+use silverbrook_types::EpochHistory;
+
+use crate::archive_worker::ArchiveWorker;
+use crate::{ReadStore, StorageConfig};
+
+const SNAPSHOT_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// From the end of one scan to the start of the next.
+const SCAN_INTERVAL: Duration = Duration::from_secs(60);
+/// A terabyte takes 35 hours.
+const SCAN_BYTES_PER_SECOND: f64 = 8e6;
+const ARCHIVE_STALL_TIMEOUT: Duration = Duration::from_secs(60);
+const MAX_IDLE_MS: u64 = 24 * 3_600_000;
+/// The scan pauses after reading this much.
+const SCAN_STEP_BYTES: usize = 1 << 20;
+
+pub struct Handles {
+    pub config: StorageConfig,
+    pub data_dir: PathBuf,
+    pub epochs: EpochHistory,
+    pub supervisor: Supervisor,
+    pub metrics: Arc<Metrics>,
+    pub storage: Storage,
+    /// Asks for a batch, even an empty one, that advances the finalized timestamp.
+    pub request_heartbeat: Box<dyn Fn() + Send + Sync>,
+    pub read_store: Arc<ReadStore>,
+}
+
+pub fn start_maintenance(handles: &Arc<Handles>) -> Result<(), NodeError> {
+    let shared = handles.clone();
+    spawn_periodic_task(handles, "snapshot_check", SNAPSHOT_CHECK_INTERVAL, move |_| {
+        if shared.storage.needs_snapshot(shared.read_store.get_applied_height())? {
+            shared.read_store.request_snapshot();
+        }
+        Ok(())
+    })?;
+    let shared = handles.clone();
+    spawn_periodic_task(handles, "storage_scan", SCAN_INTERVAL, move |supervisor| {
+        let repaired = shared.storage.write_epochs(&shared.epochs);
+        scan_storage(&shared.storage, supervisor).and(repaired)
+    })?;
+    let (config, shared) = (&handles.config, handles.clone());
+    let Some(directory) = config.archive_dir.clone() else { return Ok(()) };
+    let interval = Duration::from_secs(config.archive_interval_seconds.get().into());
+    let failures = handles.metrics.maintenance_failures.clone();
+    let worker = ArchiveWorker::start(&handles.supervisor, ARCHIVE_STALL_TIMEOUT, failures)?;
+    spawn_periodic_task(handles, "archiver", interval, move |_| {
+        let archived = archive_history(&shared, &worker, &directory);
+        archived.and(derive_archived_quotas(&shared, &worker, &directory))
+    })
+}
+
+/// A random value from three quarters of `max_limit` up to it. All validators see the same batches, so
+/// with equal limits they would start the same background work at once, and slow every vote of a quorum.
+pub(crate) fn draw_limit(max_limit: usize) -> usize {
+    rand::random_range(max_limit * 3 / 4..=max_limit)
+}
+
+/// Runs `task` at once, and again `interval` after each run. A failure does not stop the node.
+fn spawn_periodic_task(
+    handles: &Handles,
+    name: &'static str,
+    interval: Duration,
+    task: impl Fn(&Supervisor) -> Result<(), StorageError> + Send + 'static,
+) -> Result<(), NodeError> {
+    let (shared, metrics) = (handles.supervisor.clone(), handles.metrics.clone());
+    handles.supervisor.spawn_thread(name, Priority::Background, move || {
+        while !shared.is_stopping() {
+            match task(&shared) {
+                Ok(()) | Err(StorageError::Interrupted) => {}
+                Err(error) => {
+                    tracing::error!(%error, task = name, "storage maintenance failed");
+                    metrics.maintenance_failures.inc();
+                }
+            }
+            shared.get_stop_receiver().recv_timeout(interval).ok();
+        }
+        Ok(())
+    })
+}
+
+fn scan_storage(storage: &Storage, supervisor: &Supervisor) -> Result<(), StorageError> {
+    let mut step_bytes = 0;
+    let mut throttle = |byte_count| {
+        step_bytes += byte_count;
+        if step_bytes >= SCAN_STEP_BYTES {
+            let seconds = std::mem::take(&mut step_bytes) as f64 / SCAN_BYTES_PER_SECOND;
+            supervisor.get_stop_receiver().recv_timeout(Duration::from_secs_f64(seconds)).ok();
+        }
+        check_stop(supervisor)
+    };
+    storage.scan_files(&mut throttle).and(storage.scan_own_log(&mut throttle))
+}
+
+fn archive_history(
+    handles: &Handles,
+    worker: &ArchiveWorker,
+    archive_directory: &Path,
+) -> Result<(), StorageError> {
+    let (config, epochs) = (&handles.config, &handles.epochs);
+    // A reader of archives appends their seals to its chain, and a restart may have discarded those.
+    let copy_inputs = || {
+        (
+            handles.data_dir.clone(),
+            epochs.copy_through(epochs.get_latest().epoch()),
+            archive_directory.to_owned(),
+        )
+    };
+    let (genesis_root, path) = (epochs.genesis_root(), archive_directory.to_owned());
+    worker.run_task(move |_| adopt_archive_directory(&path, genesis_root))?;
+    // What earlier runs archived may be pruned even if this export fails.
+    let (data_dir, chain, archives) = copy_inputs();
+    let exported =
+        worker.run_task(move |progress| extend_archives(&data_dir, &chain, &archives, progress));
+    let mut policy = config.create_prune_policy();
+    // Ages count back from the newest batch, so an idle ledger needs an empty one for the next run.
+    let newest = handles.storage.read_certificate(handles.storage.get_finalized_height());
+    if policy.max_age_days.is_some()
+        && newest.is_ok_and(|newest| newest.statement.timestamp_ms + MAX_IDLE_MS < policy.now_ms)
+    {
+        (handles.request_heartbeat)();
+    }
+    if handles.storage.is_pruning_deferred(policy.now_ms)? {
+        (policy.max_age_days, policy.max_bytes) = (None, None);
+    }
+    let (data_dir, chain, archives) = copy_inputs();
+    let pruned = worker
+        .run_task(move |progress| prune_history(&data_dir, &chain, &archives, policy, progress));
+    let (new_archives, pruned) = (exported?.archives.len(), pruned?);
+    if new_archives > 0 || pruned.pruned_heights > 0 {
+        tracing::info!(new_archives, first_height = %pruned.first_height, limited_by = ?pruned.limited_by, "archived the history");
+    }
+    Ok(())
+}
+
+/// Archives show the replaced quotas also if no validator has kept them.
+fn derive_archived_quotas(
+    handles: &Handles,
+    worker: &ArchiveWorker,
+    archive_directory: &Path,
+) -> Result<(), StorageError> {
+    let (Handles { storage, read_store, .. }, epochs) = (handles, &handles.epochs);
+    let find_opening = |heights| {
+        let (archives, chain) =
+            (archive_directory.to_owned(), epochs.copy_through(epochs.get_latest().epoch()));
+        worker.run_task(move |progress| find_archived_opening(&archives, &chain, heights, progress))
+    };
+    for seal in storage.list_seals_without_quotas(epochs, read_store.get_applied_height())? {
+        let Some(current) = read_store.read().map(|current| current.create_snapshot()) else {
+            break;
+        };
+        match storage.derive_replaced_quotas(epochs, &current, &seal, find_opening) {
+            // State sync asks the peers, and logs a failure.
+            Err(
+                StorageError::Pruned { .. }
+                | StorageError::Missing { .. }
+                | StorageError::Indexing { .. },
+            ) => {}
+            result => result?,
+        }
+    }
+    Ok(())
+}
+
+pub(crate) fn check_stop(supervisor: &Supervisor) -> ControlFlow<()> {
+    if supervisor.is_stopping() { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+}
