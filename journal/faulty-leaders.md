@@ -43,7 +43,7 @@ Results are simulated, with 16 validators and one seed unless they say otherwise
 
 ## A third series on 400 real validators
 
-Commit 55cad92 has every change above except the one to L4's last delay. [release-2-runs.md](release-2-runs.md#400-validators) has its figures.
+Commit 55cad92 has every change above except the one to L4's last delay. [release-2-runs.md](release-2-runs.md) has its figures.
 The changes were measured only together, one run each, and the leaders differed:
 
 | Case | Second series | Third |
