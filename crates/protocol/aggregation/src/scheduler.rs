@@ -77,7 +77,7 @@ enum WorkerState {
 
 impl Scheduler {
     /// `head` is the position of the last finalized batch, or the end of the genesis proof: a
-    /// non-zero multiple of the leaf length. No peer may know `seed`.
+    /// non-zero multiple of the leaf length. With no threads it takes no task. No peer may know `seed`.
     pub fn new(
         now_ms: u64,
         peers: PeerTable,
@@ -270,7 +270,8 @@ impl Scheduler {
         if matches!(self.state, WorkerState::Suspended { until_ms } if now_ms >= until_ms) {
             self.state = WorkerState::Idle;
         }
-        if self.is_yielding(now_ms) && matches!(self.state, WorkerState::Idle) {
+        let takes_task = self.timing.has_threads() && !self.is_yielding(now_ms);
+        if !takes_task && matches!(self.state, WorkerState::Idle) {
             return self.outbox.take_outputs();
         }
         let is_hedging = lag_ms >= self.timing.get_hedging_lag_ms(now_ms);

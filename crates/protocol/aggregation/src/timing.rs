@@ -56,6 +56,10 @@ impl Timing {
         }
     }
 
+    pub fn has_threads(&self) -> bool {
+        self.thread_count > 0
+    }
+
     /// Counts the peers that claim at least as many threads, less f. False hints cannot raise that
     /// above the number of honest ones.
     pub fn update_rank_count(&mut self, peers: &PeerTable) {

@@ -71,9 +71,9 @@ pub struct AccessConfig {
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct ThreadConfig {
-    /// Proving threads, which exist only while the validator proves. Default: all cores.
+    /// Proving threads, which exist only while the validator proves. Default: all cores. With 0, it only votes.
     pub prover: Option<usize>,
-    /// Threads of an aggregation job. Default: as many as `prover`.
+    /// Threads of an aggregation job. Default: as many as `prover`. With 0, it takes no job.
     pub aggregator: Option<usize>,
     /// Heights proved at once, each on its own `prover` threads. Default: 2.
     pub concurrent_proofs: Option<usize>,
@@ -165,11 +165,11 @@ impl AdvertiseConfig {
 
 impl ThreadConfig {
     pub(crate) fn get_prover_count(self) -> usize {
-        resolve_thread_count(self.prover, usize::MAX)
+        self.prover.unwrap_or_else(count_cores)
     }
 
     pub(crate) fn get_aggregator_count(self) -> usize {
-        resolve_thread_count(self.aggregator.or(self.prover), usize::MAX)
+        self.aggregator.unwrap_or_else(|| self.get_prover_count())
     }
 
     pub(crate) fn get_concurrent_proofs(self) -> usize {
@@ -186,8 +186,11 @@ impl ThreadConfig {
 }
 
 fn resolve_thread_count(configured: Option<usize>, default_limit: usize) -> usize {
-    let core_count = std::thread::available_parallelism().map_or(1, NonZeroUsize::get);
-    configured.unwrap_or(core_count.min(default_limit)).max(1)
+    configured.unwrap_or(count_cores().min(default_limit)).max(1)
+}
+
+fn count_cores() -> usize {
+    std::thread::available_parallelism().map_or(1, NonZeroUsize::get)
 }
 
 impl ApiLimits {

@@ -24,6 +24,7 @@ mod http;
 mod identity;
 mod key_conflicts;
 mod memory;
+mod memory_limit;
 mod node;
 mod notifier;
 mod predecessor;

@@ -19,6 +19,7 @@ use crate::epochs::{Membership, ReplicaFactory, fetch_epochs_until};
 use crate::finalized::get_finalized_head;
 use crate::http::AccessControl;
 use crate::identity::{Identity, is_retired, read_genesis, read_validator_keys};
+use crate::memory_limit::MemoryLimit;
 use crate::metrics::Metrics;
 use crate::proof_system::{StarkProofSystem, check_packing_width, select_circuits};
 use crate::read_store::CertifiedState;
@@ -177,6 +178,9 @@ impl Node {
         storage.start_own_log(identity.index.into())?;
         let metrics = Arc::new(Metrics::new());
         let account_count = identity.epochs.genesis().account_count;
+        if let Some(limit) = MemoryLimit::read() {
+            limit.fit_duties(circuits.get_latest_circuit(), &mut config.threads);
+        }
         let proof_system =
             jobs.install(|| StarkProofSystem::new(circuits, metrics.clone(), account_count));
         let config = Arc::new(config);

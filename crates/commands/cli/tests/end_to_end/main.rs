@@ -19,3 +19,4 @@ mod services;
 mod settlement;
 mod storage;
 mod system_faults;
+mod vote_only;

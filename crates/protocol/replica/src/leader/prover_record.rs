@@ -34,6 +34,7 @@ pub struct PoolState {
 
 #[derive(Default)]
 pub struct ProverRecord {
+    /// 0 if the validator only votes.
     pub thread_count: u16,
     pub is_warm: bool,
     /// Its verified proofs since it last failed. Recent ones that it signed in an earlier term count too.
@@ -78,7 +79,7 @@ impl ProverRecord {
     }
 
     pub fn set_profile(&mut self, profile: Profile) {
-        self.thread_count = profile.prover_thread_count.clamp(1, MAX_CLAIMED_THREADS);
+        self.thread_count = profile.prover_thread_count.min(MAX_CLAIMED_THREADS);
         self.is_warm = profile.is_prover_warm;
     }
 
@@ -196,7 +197,7 @@ impl ProverRecord {
 
     /// Nominal milliseconds per millisecond of work.
     fn get_slope(&self) -> f64 {
-        f64::from(MAX_CLAIMED_THREADS) / f64::from(self.thread_count)
+        f64::from(MAX_CLAIMED_THREADS) / f64::from(self.thread_count.max(1))
     }
 
     fn get_nominal_ms(&self, work_ms: u64) -> f64 {

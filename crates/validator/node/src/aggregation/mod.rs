@@ -132,10 +132,15 @@ fn run_scheduler(handles: Arc<Handles>, inbox: &mut Inbox) -> Result<(), NodeErr
     let table = peers.borrow_and_update().clone();
     let validator_count = table.validator_count();
     let initial_head = *handles.finalized_head.borrow();
+    // Peers compare their own counts with the published one, which is that of proving threads.
+    let thread_count = match config.threads.get_aggregator_count() {
+        0 => 0,
+        _ => config.threads.get_prover_count().max(1),
+    };
     let scheduler = Scheduler::new(
         get_time(handles.started_at).monotonic_ms,
         table,
-        config.threads.get_prover_count().try_into().unwrap_or(u16::MAX),
+        thread_count.try_into().unwrap_or(u16::MAX),
         history.get_position(initial_head.height),
         rand::random(),
     )

@@ -5,9 +5,9 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use rayon::ThreadPool;
 use silverbrook_selector::{Circuit, SizeClass};
-use sysinfo::{Pid, Process, ProcessRefreshKind, ProcessesToUpdate, System};
 
 use crate::memory::prefault_memory;
+use crate::memory_limit::MemoryLimit;
 
 /// A small machine or ledger makes smaller proofs, and prefaults in proportion.
 const FULL_SIZE_THREAD_COUNT: usize = 8;
@@ -61,15 +61,6 @@ fn compute_byte_count(circuit: Circuit, thread_count: usize, account_count: usiz
 
 /// Several validators may share a machine or a container that is too small for the peak of each.
 fn is_memory_low() -> bool {
-    let Ok(mut system) = System::new() else { return false };
-    let pid = Pid::from_u32(std::process::id());
-    system.refresh_memory();
-    let only_existence = ProcessRefreshKind::nothing().without_tasks();
-    system.refresh_processes_specifics(ProcessesToUpdate::Some(&[pid]), false, only_existence);
-    // A cgroup's `free_memory` excludes its page cache, which the kernel would reclaim.
-    let cgroup = system.process(pid).and_then(Process::cgroup_limits);
-    let cgroup =
-        cgroup.map(|limits| (limits.total_memory.saturating_sub(limits.rss), limits.total_memory));
-    let mut limits = cgroup.into_iter().chain([(system.available_memory(), system.total_memory())]);
-    limits.any(|(available_bytes, total_bytes)| available_bytes < total_bytes / RESERVE_DIVISOR)
+    MemoryLimit::read()
+        .is_some_and(|limit| limit.available_bytes < limit.total_bytes / RESERVE_DIVISOR)
 }

@@ -18,10 +18,10 @@ use crate::supervisor::Priority;
 /// Peers get at least this long to supply a proof, or an aggregate that covers it.
 const CHECK_INTERVAL: Duration = Duration::from_secs(10);
 
-/// Runs until the node stops. A failure does not stop the validator.
+/// Runs until the node stops, unless it only votes. A failure does not stop the validator.
 pub(super) fn replace_lost_proofs(handles: &Handles) {
     let mut previous_start = None;
-    while !handles.supervisor.is_stopping() {
+    while !handles.supervisor.is_stopping() && handles.config.threads.get_prover_count() > 0 {
         let missing = handles.storage.list_missing_proofs().into_iter().next();
         let start = missing.as_ref().map(|heights| heights.start);
         if std::mem::replace(&mut previous_start, start) == start

@@ -7,6 +7,7 @@ mod exactly_once;
 mod grants;
 mod heights;
 pub mod held_request;
+mod load_balancer;
 mod month_end;
 mod open_calls;
 mod reconciliation;

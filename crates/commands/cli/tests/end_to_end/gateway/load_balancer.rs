@@ -1,0 +1,93 @@
+//! Two gateways behind HAProxy, with the configuration in `deploy/`.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use reqwest::{Certificate, Client};
+use rustix::process::Signal;
+
+use super::{Caller, RUNTIME, create_body, start_gateway_in};
+use crate::harness::{Workspace, find_free_ports, lock_machine, wait_until};
+
+const CALLER_COUNT: u64 = 16;
+
+#[test]
+#[ignore = "needs the Debian package haproxy"]
+fn restart_of_each_gateway_under_load_fails_no_call() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let _devnet = workspace.start_devnet("--accounts 8");
+    let identity = rcgen::generate_simple_self_signed(["127.0.0.1".to_owned()]).unwrap();
+    let (certificate, key) = (identity.cert.pem(), identity.signing_key.serialize_pem());
+    workspace.write_file("gateways-ca.pem", &certificate);
+    workspace.write_file("callers.pem", format!("{certificate}{key}"));
+    let root = Certificate::from_pem(certificate.as_bytes()).unwrap();
+    let http = Client::builder().no_proxy().tls_certs_only([root]).build().unwrap();
+
+    let port = find_free_ports(3).unwrap();
+    let get_address = |index: u16| format!("127.0.0.1:{}", port + index);
+    let start_gateway = |index: u16| {
+        let arguments = format!(
+            "--create --listen {} --tls-certificate gateways-ca.pem --tls-key callers.pem --stop-delay 3",
+            get_address(index)
+        );
+        let (process, caller) = start_gateway_in(&workspace, &format!("data-{index}"), &arguments);
+        let caller = Caller { http: http.clone(), ..caller };
+        caller.wait_until_ready();
+        (process, caller)
+    };
+    let mut gateways = [0, 1].map(start_gateway);
+    let config = include_str!("../../../../../../deploy/haproxy.cfg")
+        .replace("/etc/haproxy", &workspace.get_path("").display().to_string())
+        .replace("10.0.0.11:8700", &get_address(0))
+        .replace("10.0.0.12:8700", &get_address(1))
+        .replace("0.0.0.0:8443", &get_address(2));
+    workspace.write_file("haproxy.cfg", config);
+    let proxy = workspace.start_process("haproxy -db -f haproxy.cfg".split(' '));
+    let caller = Caller { url: format!("https://{}", get_address(2)), ..gateways[0].1.clone() };
+    wait_until("HAProxy listens", || {
+        let call = http.get(format!("{}/ready", caller.url));
+        RUNTIME.block_on(async { call.send().await }).is_ok()
+    });
+
+    let (initial_balance, paid_count) = (caller.get_balance(1), AtomicU64::new(0));
+    // The callers stop when this is dropped, which a panic does too.
+    let load_guard = Arc::new(());
+    let load = Arc::downgrade(&load_guard);
+    let pay_until_finished = |caller_index: u64| {
+        for index in (0..).take_while(|_| load.strong_count() > 0) {
+            let key = format!("{caller_index}-{index}");
+            let response = caller.post_once("/v1/transfers", &key, create_body(0, 1, 1));
+            assert_eq!(response["results"][0]["status"], "applied", "{response}");
+            paid_count.fetch_add(1, Ordering::Relaxed);
+        }
+    };
+    std::thread::scope(|scope| {
+        let callers = Vec::from_iter(
+            (0..CALLER_COUNT).map(|index| scope.spawn(move || pay_until_finished(index))),
+        );
+        let wait_for_payments = || {
+            let expected_count = paid_count.load(Ordering::Relaxed) + 4 * CALLER_COUNT;
+            wait_until("more calls are paid", || {
+                paid_count.load(Ordering::Relaxed) >= expected_count
+                    || callers.iter().any(|thread| thread.is_finished())
+            });
+        };
+        for (index, name) in [(0, "first"), (1, "second")] {
+            wait_for_payments();
+            let process = &mut gateways[usize::from(index)].0;
+            process.send_signal(Signal::TERM);
+            process.wait_for_exit();
+            let wait_for_state = |state| {
+                let message = format!("gateways/{name} is {state}");
+                wait_until(&message, || proxy.read_log().contains(&message));
+            };
+            wait_for_state("DOWN");
+            gateways[usize::from(index)] = start_gateway(index);
+            wait_for_state("UP");
+        }
+        wait_for_payments();
+        drop(load_guard);
+    });
+    let expected_balance = initial_balance + paid_count.into_inner();
+    wait_until("the balance shows every payment once", || caller.get_balance(1) == expected_balance);
+}
