@@ -135,7 +135,8 @@ impl Gossip {
     }
 
     pub fn update_settings(&mut self) -> Settings {
-        self.is_in_prover_pool = self.profiles.own().prover_thread_count > 0 && self.standby_draw < self.profiles.compute_standby_probability();
+        self.is_in_prover_pool = self.profiles.own().prover_thread_count > 0
+            && self.standby_draw < self.profiles.compute_standby_probability();
         self.profiles.compute_settings()
     }
 

@@ -45,7 +45,11 @@ impl MemoryLimit {
         ] {
             if required_bytes > self.total_bytes && thread_count.replace(0) != Some(0) {
                 let (required_mib, limit_mib) = (required_bytes >> 20, self.total_bytes >> 20);
-                tracing::warn!(required_mib, limit_mib, "too little memory: leaving {duty} to others");
+                tracing::warn!(
+                    required_mib,
+                    limit_mib,
+                    "too little memory: leaving {duty} to others"
+                );
             }
         }
     }

@@ -276,7 +276,10 @@ impl ProverScheduler {
         let SchedulerLimits { peers, waste_interval_ms, .. } = limits;
         let is_redundant = now.monotonic_ms < self.redundant_until_ms;
         let input = RankingInput { now, pool: self.pool, work_ms, waste_interval_ms, is_redundant };
-        let usable = self.provers.iter().filter(|(index, prover)| peers.contains(**index) && prover.thread_count > 0);
+        let usable = self
+            .provers
+            .iter()
+            .filter(|(index, prover)| peers.contains(**index) && prover.thread_count > 0);
         ProverRanking::new(input, usable.map(|(&index, prover)| (index, prover)))
     }
 

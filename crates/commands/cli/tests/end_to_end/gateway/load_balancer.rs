@@ -22,7 +22,12 @@ fn restart_of_each_gateway_under_load_fails_no_call() {
     workspace.write_file("callers.pem", format!("{certificate}{key}"));
     let root = Certificate::from_pem(certificate.as_bytes()).unwrap();
     // A retry by the client would hide a failed call.
-    let http = Client::builder().retry(reqwest::retry::never()).no_proxy().tls_certs_only([root]).build().unwrap();
+    let http = Client::builder()
+        .retry(reqwest::retry::never())
+        .no_proxy()
+        .tls_certs_only([root])
+        .build()
+        .unwrap();
 
     let port = find_free_ports(3).unwrap();
     let get_address = |index: u16| format!("127.0.0.1:{}", port + index);
@@ -90,5 +95,7 @@ fn restart_of_each_gateway_under_load_fails_no_call() {
         drop(load_guard);
     });
     let expected_balance = initial_balance + paid_count.into_inner();
-    wait_until("the balance shows every payment once", || caller.get_balance(1) == expected_balance);
+    wait_until("the balance shows every payment once", || {
+        caller.get_balance(1) == expected_balance
+    });
 }
