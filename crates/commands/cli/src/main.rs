@@ -9,6 +9,8 @@ mod archive_replay;
 mod byzantine;
 mod commands;
 mod paying;
+#[cfg(test)]
+mod reference;
 mod repeated_keys;
 mod submitter;
 

@@ -34,11 +34,12 @@ pub struct Problem {
 
 /// Stable across releases. A later release may add codes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, ToSchema)]
+#[derive(strum::EnumIter, strum::EnumMessage)]
 #[serde(rename_all = "snake_case")]
 pub enum ErrorCode {
-    /// The path parameters, query or body do not parse.
+    /// The path parameters, query or body do not parse, or a range is invalid.
     Malformed,
-    /// The operation count, a link or the member is invalid.
+    /// The operation count, a link, the extension or the member is invalid.
     InvalidRequest,
     /// The signature does not match the member's transfer key and this genesis root.
     InvalidSignature,
@@ -48,16 +49,19 @@ pub enum ErrorCode {
     RulesNotActive,
     /// No such path.
     NotFound,
+    /// No account has this id.
     UnknownAccount,
+    /// No member has this index.
     UnknownMember,
     /// No finalized batch that this validator stores holds the request.
     UnknownRequest,
     /// Gateway only: the member is neither the owner nor the grantee of a live grant with this id.
     UnknownGrant,
+    /// The path does not take this method.
     MethodNotAllowed,
     /// The request body did not arrive in time.
     BodyTimeout,
-    /// A request with this member and id, but other contents, is saved.
+    /// The request's id, or the call's idempotency key, is saved with other contents.
     RequestConflict,
     /// An idempotency key of the request is in its lane above its `checked_height`.
     KeyConflict,
@@ -65,22 +69,23 @@ pub enum ErrorCode {
     StaleCheckedHeight,
     /// The request has idempotency keys, and does not name the timeline of the ledger's last restart.
     WrongTimeline,
-    /// The answer depends on history that this validator does not store.
+    /// The answer depends on pruned history. If `first_height` is present, start there.
     HistoryPruned,
-    /// A restart of the ledger has discarded heights that precede the cursor.
+    /// A restart of the ledger has discarded heights that precede the cursor. Resume at `resume_cursor`.
     HistoryDiscarded,
     /// The answer depends on history that this validator is still fetching or indexing.
     HistoryIncomplete,
     /// The requested time is in the future, so the answer may still change.
     PeriodNotEnded,
+    /// The request body exceeds the route's limit.
     BodyTooLarge,
     /// The client address exceeded its rate limit.
     RateLimited,
     /// A queue, or the limit on connections or waiters, is full.
     Overloaded,
-    /// The validator is starting, catching up, cut off or stopping.
+    /// The server is starting, catching up, cut off or stopping.
     NotReady,
-    /// `wait_ms` elapsed before `min_height` was reached.
+    /// `wait_ms` elapsed before the ledger reached `min_height`, `to_height` or a feed's `cursor`.
     HeightNotReached,
     /// No aggregate proof covers `min_height` yet.
     BundleNotReady,
@@ -96,6 +101,7 @@ pub enum ErrorCode {
     RequestExpired,
     /// Gateway only: the ledger's time has passed the call's deadline, and its key is unused. This is final.
     DeadlinePassed,
+    /// The server has failed, and its log has the cause.
     Internal,
     /// A code from a later release.
     #[serde(other)]

@@ -52,7 +52,7 @@ pub struct TokenArguments {
 pub struct CertificateArguments {
     #[command(flatten)]
     ledger: LedgerArguments,
-    /// [default: the profile's own, or 0]
+    /// The validator whose certificate is saved [default: the profile's own, or 0]
     #[arg(long, value_name = "INDEX")]
     validator: Option<ValidatorIndex>,
     /// The PEM file to write

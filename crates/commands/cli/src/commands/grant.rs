@@ -33,6 +33,7 @@ pub enum Arguments {
     },
     /// Extend a grant or add the lock. It keeps its id
     Renew {
+        /// The id from `grant create` or `grant list`
         #[arg(long, value_name = "HEX")]
         grant_id: GrantId,
         #[command(flatten)]
@@ -42,6 +43,7 @@ pub enum Arguments {
     End {
         #[command(flatten)]
         ledger: LedgerArguments,
+        /// The id from `grant create` or `grant list`
         #[arg(long, value_name = "HEX")]
         grant_id: GrantId,
         #[command(flatten)]
@@ -54,7 +56,7 @@ pub enum Arguments {
         /// `owner` for the grants that the member has given, `grantee` for those that it has received
         #[arg(long)]
         role: GrantRole,
-        /// [default: the profile's own]
+        /// The member whose grants are listed [default: the profile's own]
         #[arg(long, value_name = "INDEX")]
         member: Option<MemberIndex>,
     },
@@ -62,6 +64,7 @@ pub enum Arguments {
     Show {
         #[command(flatten)]
         read: ReadArguments,
+        /// The id from `grant create` or `grant list`
         #[arg(long, value_name = "HEX")]
         grant_id: GrantId,
     },

@@ -136,11 +136,12 @@ pub struct Arguments {
     /// Where the validator keeps its state [default: DIR/data]
     #[arg(long, value_name = "DIR")]
     data_dir: Option<PathBuf>,
-    /// [default: the API URL's port, on all interfaces unless its host is loopback; 127.0.0.1:7400
-    /// for an https URL on port 443, which a proxy serves]
+    /// Where the API listens [default: the API URL's port, on all interfaces unless its host is
+    /// loopback; 127.0.0.1:7400 for an https URL on port 443, which a proxy serves]
     #[arg(long, value_name = "IP:PORT")]
     api_listen: Option<SocketAddr>,
-    /// [default: the peer address's port, on all interfaces unless its host is loopback]
+    /// Where the peer links listen [default: the peer address's port, on all interfaces unless its
+    /// host is loopback]
     #[arg(long, value_name = "IP:PORT")]
     peer_listen: Option<SocketAddr>,
     /// This validator has run before and its machine was lost, so it must recover from its peers

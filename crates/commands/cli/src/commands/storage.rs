@@ -24,10 +24,10 @@ pub enum HistoryArguments {
         /// A new file, or a directory, to whose archives the heights that they lack are added
         #[arg(long, value_name = "FILE|DIR/")]
         output: PathBuf,
-        /// [default: the first height that is kept]
+        /// The first height to export [default: the first that is kept]
         #[arg(long, value_name = "H")]
         from_height: Option<Height>,
-        /// [default: the finalized height]
+        /// The last height to export [default: the finalized height]
         #[arg(long, value_name = "H")]
         to_height: Option<Height>,
     },
@@ -37,6 +37,7 @@ pub enum HistoryArguments {
     Prune {
         #[command(flatten)]
         validator: Validator,
+        /// An archive, or a directory of archives
         #[arg(long, value_name = "FILE|DIR")]
         archive: PathBuf,
         /// Keep younger history. The member's own feed and keys are kept in any case
@@ -48,6 +49,7 @@ pub enum HistoryArguments {
     Import {
         #[command(flatten)]
         validator: Validator,
+        /// An archive, or a directory of archives
         #[arg(long, value_name = "FILE|DIR")]
         archive: PathBuf,
         /// Also execute and prove the archived heights above that history, so that a restart of the ledger can keep them
@@ -58,6 +60,7 @@ pub enum HistoryArguments {
     Refill {
         #[command(flatten)]
         validator: Validator,
+        /// An archive, or a directory of archives
         #[arg(long, value_name = "FILE|DIR")]
         archive: PathBuf,
     },
@@ -71,6 +74,7 @@ pub enum BackupArguments {
     Create {
         #[command(flatten)]
         validator: Validator,
+        /// The backup's directory, outside data_dir
         #[arg(long, value_name = "DIR")]
         output: PathBuf,
     },
@@ -78,6 +82,7 @@ pub enum BackupArguments {
     Verify {
         #[command(flatten)]
         validator: Validator,
+        /// The output of `backup create`
         #[arg(long, value_name = "DIR")]
         backup: PathBuf,
     },
@@ -85,6 +90,7 @@ pub enum BackupArguments {
     Restore {
         #[command(flatten)]
         validator: Validator,
+        /// The output of `backup create`
         #[arg(long, value_name = "DIR")]
         backup: PathBuf,
     },
