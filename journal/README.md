@@ -100,6 +100,7 @@ time. The current rules and figures are in [docs/](../docs), and [bugs/](bugs/RE
 - [Reading a payments file](csv-reader.md)
 - [How long a client lingers before it signs](client-batching.md)
 - [Failover from a validator that is silent, slow or lying](client-failover.md)
+- [Receipts from a second validator, and three copies of an omitted request](secondary-receipts.md)
 - [A client on a forgetful or slow link](client-links.md)
 - [History without the member's own validator](history-reads.md)
 - [Answers that cannot look whole when they are not](whole-answers.md)

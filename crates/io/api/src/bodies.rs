@@ -37,6 +37,17 @@ pub struct WaitQuery {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 #[serde(deny_unknown_fields)]
+pub struct ReceiptQuery {
+    /// Batches with an earlier timestamp need not be searched. A recent time makes the call cheap.
+    #[serde(default)]
+    pub since_ms: u64,
+    /// How long to wait for the receipt. Default 10,000, at most 60,000.
+    pub wait_ms: Option<u64>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
 pub struct ReadQuery {
     /// The response is for a finalized height of at least this value.
     #[serde(default)]

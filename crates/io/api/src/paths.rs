@@ -6,7 +6,7 @@ use crate::Cursor;
 
 /// `POST` a Borsh `SignedRequest`, with `WaitQuery`. Returns a Borsh `RequestStatus`.
 pub const REQUESTS: &str = "/v1/requests";
-/// `GET` with `WaitQuery`. Returns a Borsh `Certified<Receipt>`.
+/// `GET` with `ReceiptQuery`. Returns a Borsh `Certified<Receipt>`.
 pub const RECEIPT: &str = "/v1/members/{member}/requests/{id}/receipt";
 /// `GET`. Returns a JSON `RequestRecord`.
 pub const REQUEST: &str = "/v1/members/{member}/requests/{id}";

@@ -8,10 +8,11 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
+use silverbrook_hedging::MIN_HEDGE_DELAY;
 use silverbrook_types::limits::MAX_REQUEST_OPERATIONS;
 use tokio::time::Instant;
 
-use crate::failover::MIN_HEDGE_DELAY;
+use crate::get_unix_time_ms;
 
 /// Operation counts since the route was created.
 #[derive(Default)]
@@ -19,6 +20,7 @@ pub(crate) struct Backlog {
     sent_count: AtomicU64,
     completed_count: AtomicU64,
     completed_at: Mutex<Option<Instant>>,
+    completed_unix_ms: AtomicU64,
     /// Shared by the requests since the last completion. The next one sets it to `sent_count`.
     burst_end: Mutex<Arc<OnceLock<u64>>>,
 }
@@ -32,12 +34,23 @@ pub(crate) struct BacklogEntry {
     burst_end: Arc<OnceLock<u64>>,
 }
 
+impl Backlog {
+    /// The time of the last result, or 0.
+    pub fn get_completed_unix_ms(&self) -> u64 {
+        self.completed_unix_ms.load(Ordering::Relaxed)
+    }
+}
+
 impl BacklogEntry {
     pub fn new(backlog: &Arc<Backlog>, operation_count: usize) -> Self {
         let operation_count = operation_count as u64;
         let offset = backlog.sent_count.fetch_add(operation_count, Ordering::Relaxed);
         let burst_end = backlog.burst_end.lock().clone();
         Self { backlog: backlog.clone(), offset, operation_count, burst_end }
+    }
+
+    pub fn count_operations(&self) -> usize {
+        self.operation_count as usize
     }
 
     /// Later requests that complete first count too, so a validator cannot hold back one unnoticed.
@@ -69,6 +82,7 @@ impl Drop for BacklogEntry {
         let burst_end = std::mem::take(&mut *self.backlog.burst_end.lock());
         burst_end.get_or_init(|| self.backlog.sent_count.load(Ordering::Relaxed));
         *self.backlog.completed_at.lock() = Some(Instant::now());
+        self.backlog.completed_unix_ms.store(get_unix_time_ms(), Ordering::Relaxed);
         self.backlog.completed_count.fetch_add(self.operation_count, Ordering::Relaxed);
     }
 }

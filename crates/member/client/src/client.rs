@@ -1,9 +1,9 @@
 //! The handle to a ledger, and the state that its clones share.
 
 use std::sync::{Arc, OnceLock};
-use std::time::Duration;
 
 use parking_lot::{Mutex, RwLock};
+use silverbrook_hedging::FinalityDelay;
 use silverbrook_types::limits::MAX_MEMBERS;
 use silverbrook_types::{
     Committee, EpochHistory, FinalityCertificate, FinalityHeader, GenesisDescriptor, Height,
@@ -53,13 +53,16 @@ pub(crate) struct Shared {
     pub(crate) certificates: CertificateCache,
     pub(crate) suspensions: Suspensions,
     pub(crate) probes: Probes,
-    /// Moving average of the time from a batch's timestamp to its verified receipt.
-    pub(crate) finality_delay: Mutex<Duration>,
+    pub(crate) finality_delay: Mutex<FinalityDelay>,
+    /// The time of the next call to a secondary, if all had been made at the highest rate.
+    pub(crate) secondary_call_due_at: Mutex<Instant>,
     pub(crate) linger: Mutex<LingerEstimator>,
     pub(crate) resolution_permits: Semaphore,
     pub(crate) hedge_permits: Semaphore,
     /// When other validators were last asked for their heights. Held while they are asked.
     pub(crate) heights_sampled_at: tokio::sync::Mutex<Option<Instant>>,
+    /// When an overdue submission last asked a validator for its height.
+    pub(crate) height_polled_at: Mutex<Instant>,
     state_store: OnceLock<StateStore>,
     /// The highest height that an earlier process verified.
     restored_height: Mutex<Option<HeightRecord>>,
@@ -95,10 +98,12 @@ impl Client {
             suspensions: Suspensions::new(MAX_MEMBERS),
             probes: Probes::default(),
             finality_delay: Mutex::default(),
+            secondary_call_due_at: Mutex::new(Instant::now()),
             linger: Mutex::new(LingerEstimator::new(committee.size())),
             resolution_permits: Semaphore::new(MAX_CONCURRENT_RESOLUTIONS),
             hedge_permits: Semaphore::new(MAX_HEDGING_CALLS),
             heights_sampled_at: tokio::sync::Mutex::default(),
+            height_polled_at: Mutex::new(Instant::now()),
             keyring: RwLock::default(),
             addresses: Mutex::default(),
             calls_all_validators: urls.iter().all(|url| !url.is_empty()),

@@ -7,27 +7,23 @@ use std::sync::Arc;
 use std::task::Poll;
 use std::time::Duration;
 
+use futures_util::future::OptionFuture;
 use parking_lot::Mutex;
 use silverbrook_api::{ErrorCode, Problem};
+use silverbrook_hedging::{
+    FAN_OUT, OmissionDetector, SILENCE_GRACE_PERIOD, compute_hedge_interval,
+};
 use silverbrook_types::ValidatorIndex;
-use tokio::time::{Instant, sleep, sleep_until, timeout_at};
+use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
 use crate::backlog::BacklogEntry;
 use crate::downloads::{COMPARISON_INTERVAL, Download, compare_downloads};
 use crate::routing::Fault;
 use crate::{CallError, Client, ClientError};
 
-/// How long a call may be outstanding before a second validator is called, on a fast ledger.
-pub(crate) const MIN_HEDGE_DELAY: Duration = Duration::from_millis(700);
-/// Later hedges are spaced further apart, up to this, because a stalled ledger gains nothing from them.
-const MAX_HEDGE_INTERVAL: Duration = Duration::from_secs(16);
-const MAX_CONCURRENT_ATTEMPTS: usize = 4;
-/// A submission to an unresponsive validator goes to this many others at once, since a third may be faulty.
-const SUBSTITUTE_COUNT: usize = MAX_CONCURRENT_ATTEMPTS - 1;
+const MAX_CONCURRENT_ATTEMPTS: usize = FAN_OUT + 1;
 /// The calls of a client that hedge at once. More would take the CPU that it needs for the responses.
 pub(crate) const MAX_HEDGING_CALLS: usize = 2_048;
-/// A validator that has not responded this long after another did is suspended.
-const SILENCE_GRACE_PERIOD: Duration = Duration::from_millis(750);
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(50);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(10);
 /// Bound on the delay before calling a suspended validator when no other is left.
@@ -51,6 +47,8 @@ pub(crate) struct Schedule<'a> {
     pub(crate) backlog_entry: Option<&'a BacklogEntry>,
     /// The first hedge does not wait for `backlog_entry`.
     pub(crate) is_probe: bool,
+    /// For a submission. It starts with the first hedge.
+    pub(crate) omission_detector: Option<OmissionDetector>,
 }
 
 /// The attempts of one call that are in progress, oldest first.
@@ -111,6 +109,7 @@ impl Schedule<'_> {
             skip_delay: None,
             backlog_entry: None,
             is_probe: false,
+            omission_detector: None,
         }
     }
 }
@@ -128,6 +127,23 @@ impl Client {
         C: Fn(Client, ValidatorIndex) -> F + Clone + Send + 'static,
         F: Future<Output = Result<Option<T>, CallError>> + Send + 'static,
     {
+        self.race_with_failover(schedule, last_error, call, std::future::pending()).await
+    }
+
+    /// Like [`Self::call_with_failover`], but also ends with the value of `secondary_result`.
+    pub(crate) async fn race_with_failover<T, C, F>(
+        &self,
+        schedule: Schedule<'_>,
+        last_error: &LastError,
+        call: C,
+        secondary_result: impl Future<Output = T>,
+    ) -> Result<T, ClientError>
+    where
+        T: Send + 'static,
+        C: Fn(Client, ValidatorIndex) -> F + Clone + Send + 'static,
+        F: Future<Output = Result<Option<T>, CallError>> + Send + 'static,
+    {
+        let mut secondary_result = std::pin::pin!(secondary_result);
         let (route, suspensions) = (&self.route, &self.shared.suspensions);
         route.check_own_deadline(suspensions);
         self.start_failback();
@@ -144,8 +160,9 @@ impl Client {
         // The own or else the newest attempt's validator, and its start, until it is found unresponsive.
         let mut watched = None;
         let mut substitute = None;
-        // The attempts that follow the substitute's without a delay.
+        // The attempts that follow the next one without a delay.
         let mut immediate_count = 0;
+        let mut omission = None;
         let mut failures = Failures::default();
         let mut queued_entry = schedule.backlog_entry.filter(|entry| entry.is_queued());
         // Later requests may yet overtake this one, which shows by the time of its first hedge.
@@ -160,7 +177,7 @@ impl Client {
             let first_choice = route.select_validator(suspensions, |_| false);
             first_choice.is_some_and(|validator| !attempts.contains(validator))
         };
-        loop {
+        let value = loop {
             if let Some(entry) = head_entry.take_if(|_| start.elapsed() >= schedule.slow_threshold)
             {
                 queued_entry = Some(entry).filter(|entry| entry.is_queued());
@@ -184,10 +201,16 @@ impl Client {
                 }
             }
             if Instant::now() >= launch_at {
-                hedge_count += u32::from(!attempts.0.is_empty() && substitute.is_none());
+                if !attempts.0.is_empty() && substitute.is_none() {
+                    hedge_count += u32::from(immediate_count == 0);
+                    let start_detector = |detector| Box::pin(self.wait_for_omission(detector));
+                    omission = omission.or_else(|| schedule.omission_detector.map(start_detector));
+                }
                 if attempts.0.len() == MAX_CONCURRENT_ATTEMPTS {
                     // Hedges keep moving on, but never return to a validator before the others.
-                    failed.insert(attempts.0.remove(0).0);
+                    // The own one's call stays, because its answer decides whether the route leaves it.
+                    let index = usize::from(route.is_own(attempts.0[0].0));
+                    failed.insert(attempts.0.remove(index).0);
                 }
                 if failed.len() + attempts.0.len() >= route.list_validators().len() {
                     failed.clear();
@@ -212,26 +235,18 @@ impl Client {
                 }
                 let interval = match hedge_count {
                     0 => schedule.first_hedge_delay,
-                    _ => schedule.slow_threshold * (1 << (hedge_count - 1).min(4)),
+                    _ => compute_hedge_interval(schedule.slow_threshold, hedge_count),
                 };
                 launch_at = Instant::now();
                 match immediate_count {
-                    0 => launch_at += interval.min(MAX_HEDGE_INTERVAL),
+                    0 => launch_at += interval,
                     _ => immediate_count -= 1,
                 }
             }
             tokio::select! {
                 biased;
                 (validator, result) = attempts.wait_for_next() => match result {
-                    Ok(value) => {
-                        if is_own_overdue && attempts.0.iter().any(|attempt| route.is_own(attempt.0)) {
-                            // It may finalize the same height slightly later.
-                            let delay = schedule.skip_delay.unwrap_or_default();
-                            route.set_own_deadline(Some(Instant::now() + delay));
-                        }
-                        self.suspend_silent_validators(attempts, start + schedule.first_hedge_delay, skip_at);
-                        return Ok(value);
-                    }
+                    Ok(value) => break value,
                     Err(error @ CallError::Invalid(_)) if route.list_validators().len() == 1 => {
                         return Err(ClientError::Validator(validator, error));
                     }
@@ -257,6 +272,15 @@ impl Client {
                         }
                     }
                 },
+                value = &mut secondary_result => {
+                    if attempts.0.len() > 1 {
+                        break value;
+                    }
+                    // The only validator that was called has forwarded the request, so it is not at
+                    // fault. Cancelling its call would reset the stream, or close an HTTP/1.1 connection.
+                    tokio::spawn(timeout(SILENCE_GRACE_PERIOD, async move { attempts.wait_for_all().await }));
+                    return Ok(value);
+                }
                 () = &mut deadline => {
                     failures.check_not_pruned_by_quorum(self)?;
                     let last_error = last_error.lock().clone();
@@ -282,8 +306,12 @@ impl Client {
                     (watched, substitute, launch_at) = (None, Some(responsive), Instant::now());
                     // Copies of a backlog would only add load.
                     if schedule.backlog_entry.is_some_and(|entry| !entry.is_queued()) {
-                        immediate_count = SUBSTITUTE_COUNT.saturating_sub(attempts.0.len());
+                        immediate_count = FAN_OUT.saturating_sub(attempts.0.len());
                     }
+                }
+                Some(detector) = OptionFuture::from(omission.as_mut()) => {
+                    omission = Some(Box::pin(self.wait_for_omission(detector)));
+                    (launch_at, immediate_count) = (Instant::now(), FAN_OUT - 1);
                 }
                 () = sleep_until(skip_at.unwrap_or(start)), if skip_at.is_some() => {
                     // A queued request's timers are first moved on.
@@ -305,7 +333,14 @@ impl Client {
                     }
                 }
             }
+        };
+        if is_own_overdue && attempts.0.iter().any(|attempt| route.is_own(attempt.0)) {
+            // It may finalize the same height slightly later.
+            let delay = schedule.skip_delay.unwrap_or_default();
+            route.set_own_deadline(Some(Instant::now() + delay));
         }
+        self.suspend_silent_validators(attempts, start + schedule.first_hedge_delay, skip_at);
+        Ok(value)
     }
 
     /// Repeats `call` on one validator while that validator asks to wait. A failure suspends it.

@@ -18,7 +18,7 @@ use crate::{CallError, Client, get_unix_time_ms};
 const MAX_READ_AGE: Duration = Duration::from_secs(2);
 /// With a third of the validators faulty, all 16 are faulty once in 43 million samples.
 const SAMPLE_SIZE: usize = 16;
-const SAMPLE_TIMEOUT: Duration = Duration::from_secs(1);
+pub(crate) const SAMPLE_TIMEOUT: Duration = Duration::from_secs(1);
 
 impl Client {
     /// Returns whether a validator has shown a height above that of `header`, if `header` is old.

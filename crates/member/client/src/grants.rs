@@ -8,6 +8,7 @@ use silverbrook_api::{
     ErrorCode, GrantCursor, GrantPage, GrantQuery, GrantRecord, GrantRole, MAX_PROVED_GRANTS_BYTES,
     Problem, ProvedGrants, paths,
 };
+use silverbrook_hedging::MIN_HEDGE_DELAY;
 use silverbrook_state::AccountProof;
 use silverbrook_types::limits::{MAX_MEMBER_GRANTS, MAX_PAGE_ENTRIES};
 use silverbrook_types::{
@@ -16,7 +17,7 @@ use silverbrook_types::{
 };
 
 use crate::certificates::SharedCertificate;
-use crate::failover::{MIN_HEDGE_DELAY, Schedule};
+use crate::failover::Schedule;
 use crate::{Client, ClientError, ProofError, Rfc3339Time, VerifiedAccount};
 
 /// The answer to a [`GrantQuery`].

@@ -4,12 +4,13 @@ use std::time::Duration;
 
 use borsh::BorshDeserialize;
 use silverbrook_api::{Certified, LaneQuery, MAX_LANE_PAGE_BYTES, paths};
+use silverbrook_hedging::MIN_HEDGE_DELAY;
 use silverbrook_types::{
     FeedTransfer, FinalityHeader, Height, KeyPage, KeyedRequest, Lane, LaneError, LanePage,
     LaneStart, MemberIndex, TransferPage, ValidatorIndex,
 };
 
-use crate::failover::{LastError, MIN_HEDGE_DELAY, Schedule};
+use crate::failover::{LastError, Schedule};
 use crate::history::append_query;
 use crate::{Client, ClientError, ProofError};
 

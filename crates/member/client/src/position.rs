@@ -4,9 +4,10 @@ use std::ops::Range;
 use std::time::Duration;
 
 use silverbrook_api::{Certified, Cursor, ErrorCode, RequestRecord, paths};
+use silverbrook_hedging::MIN_HEDGE_DELAY;
 use silverbrook_types::{CallLeaf, CallReceipt, MemberIndex, Receipt, RequestKey, ValidatorIndex};
 
-use crate::failover::{LastError, MIN_HEDGE_DELAY, Schedule};
+use crate::failover::{LastError, Schedule};
 use crate::transport::MAX_SMALL_BODY_BYTES;
 use crate::{CallError, Client, ClientError, ProofError, ProofFile, VerifiedCall, VerifiedReceipt};
 

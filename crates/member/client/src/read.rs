@@ -7,6 +7,7 @@ use std::time::Duration;
 use borsh::BorshDeserialize;
 use bytes::Bytes;
 use silverbrook_api::{AccountRecord, AccountTable, Certified, ErrorCode, Problem, paths};
+use silverbrook_hedging::MIN_HEDGE_DELAY;
 use silverbrook_state::{AccountProof, State};
 use silverbrook_types::limits::MAX_ACCOUNTS;
 use silverbrook_types::{
@@ -14,7 +15,7 @@ use silverbrook_types::{
 };
 
 use crate::certificates::SharedCertificate;
-use crate::failover::{LastError, MIN_HEDGE_DELAY, Schedule};
+use crate::failover::{LastError, Schedule};
 use crate::transport::MAX_SMALL_BODY_BYTES;
 use crate::{CallError, Client, ClientError, ProofError};
 

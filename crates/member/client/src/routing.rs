@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use parking_lot::{Mutex, RwLock};
 use rand::seq::SliceRandom;
+use silverbrook_hedging::MIN_FAILBACK_DELAY;
 use silverbrook_types::ValidatorIndex;
 use tokio::sync::Notify;
 use tokio::time::Instant;
@@ -18,9 +19,9 @@ use tokio::time::Instant;
 use crate::Endpoint;
 use crate::backlog::Backlog;
 use crate::certificates::SharedCertificate;
+use crate::secondary::RouteSecondary;
 
-/// The time away from the own validator. It doubles if the route leaves again within the maximum.
-const MIN_FAILBACK_DELAY: Duration = Duration::from_secs(2);
+/// The time away from the own validator doubles if the route leaves again within this, and up to it.
 const MAX_FAILBACK_DELAY: Duration = Duration::from_secs(128);
 const PROBE_INTERVAL: Duration = Duration::from_secs(2);
 
@@ -63,6 +64,7 @@ pub(crate) struct Route {
     /// Wakes the outstanding calls when the cursor moves past a slow validator.
     pub(crate) skips: Notify,
     pub(crate) backlog: Arc<Backlog>,
+    pub(crate) secondary: RouteSecondary,
 }
 
 #[derive(Default)]
@@ -156,6 +158,7 @@ impl Route {
             last_probe: Mutex::new(now),
             skips: Notify::new(),
             backlog: Arc::default(),
+            secondary: RouteSecondary::default(),
         }
     }
 

@@ -9,6 +9,7 @@ use bytes::Bytes;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use silverbrook_api::{Certified, ErrorCode, RequestStatus, paths};
+use silverbrook_hedging::{MIN_HEDGE_DELAY, ORDERING_DELAY, OmissionDetector};
 use silverbrook_types::{
     AbsenceStatement, Digest, FinalityHeader, Receipt, Request, Signed, SignedRequest,
     ValidatorIndex, encode,
@@ -16,21 +17,18 @@ use silverbrook_types::{
 use tokio::time::{Instant, sleep};
 
 use crate::backlog::BacklogEntry;
-use crate::failover::{Failures, LastError, MIN_HEDGE_DELAY, Schedule, add_jitter};
+use crate::failover::{Failures, LastError, Schedule, add_jitter};
 use crate::transport::MAX_SMALL_BODY_BYTES;
 use crate::{
     CallError, Client, ClientError, Completion, ProofError, SavedOperations, VerifiedReceipt,
     get_unix_time_ms,
 };
 
-const MAX_HEDGE_DELAY: Duration = Duration::from_secs(5);
-/// Allowance for forwarding a request and waiting for the next batch.
-const ORDERING_DELAY: Duration = Duration::from_millis(250);
 const RESOLUTION_RETRY_DELAY: Duration = Duration::from_secs(1);
 
-struct Submission {
-    signed: Arc<SignedRequest>,
-    digest: Digest,
+pub(crate) struct Submission {
+    pub(crate) signed: Arc<SignedRequest>,
+    pub(crate) digest: Digest,
     body: Bytes,
     was_sent: AtomicBool,
 }
@@ -112,6 +110,13 @@ impl Client {
             BacklogEntry::new(&self.route.backlog, submission.signed.request.operations.len());
         let (initial_count, was_queued) = (entry.count_operations_ahead(), entry.is_queued());
         let first_validator = self.route.select_validator(&self.shared.suspensions, |_| false);
+        let secondary_receipt = self.request_secondary_receipt(submission, first_validator);
+        let secondary_result = async {
+            match secondary_receipt.await {
+                Ok(receipt) => Response::Saved(Box::new(receipt)),
+                Err(_) => std::future::pending().await,
+            }
+        };
         let submission = submission.clone();
         let call = move |client: Client, validator| {
             let submission = submission.clone();
@@ -132,8 +137,9 @@ impl Client {
             }
         };
         let schedule = self.plan_hedges(remaining + MIN_HEDGE_DELAY, &entry);
-        match self.call_with_failover(schedule, last_error, call).await {
+        match self.race_with_failover(schedule, last_error, call, secondary_result).await {
             Ok(Response::Saved(receipt)) => {
+                self.route.secondary.enable_calls();
                 let latency = start.elapsed();
                 let ordering_delay = latency - self.record_finality_delay(&receipt, latency);
                 // A probe was ordered just after its hedge, and has overtaken most of any backlog, so
@@ -277,7 +283,7 @@ impl Client {
         }
     }
 
-    async fn verify_receipt(
+    pub(crate) async fn verify_receipt(
         &self,
         request: Request,
         digest: Digest,
@@ -287,32 +293,33 @@ impl Client {
         Ok(VerifiedReceipt::new(request, digest, receipt.value, certificate)?)
     }
 
-    /// Hedges later on a ledger whose finality is slow, so that it does not get each request twice.
-    /// An occasional probe hedges early regardless, which exposes a validator that inflates the
-    /// estimate by withholding receipts.
+    /// An occasional probe hedges early, which exposes a validator that inflates the hedge delay by
+    /// withholding receipts.
     fn plan_hedges<'a>(&self, timeout: Duration, entry: &'a BacklogEntry) -> Schedule<'a> {
-        let hedge_delay = self.get_expected_latency().clamp(MIN_HEDGE_DELAY, MAX_HEDGE_DELAY);
-        let mut schedule = Schedule::new(timeout, hedge_delay);
-        schedule.skip_delay = Some(*self.shared.finality_delay.lock() / 2);
+        let finality_delay = *self.shared.finality_delay.lock();
+        let mut schedule = Schedule::new(timeout, finality_delay.get_hedge_delay());
+        schedule.skip_delay = Some(finality_delay.get_skip_delay());
         schedule.backlog_entry = Some(entry);
+        schedule.omission_detector = OmissionDetector::new(
+            get_unix_time_ms(),
+            finality_delay.get_hedge_delay(),
+            entry.count_operations(),
+        );
         if self.route.claim_probe() {
             (schedule.first_hedge_delay, schedule.is_probe) = (MIN_HEDGE_DELAY, true);
         }
         schedule
     }
 
-    /// The time within which a request that is in the next batch gets its receipt, with a margin.
     pub(crate) fn get_expected_latency(&self) -> Duration {
-        self.shared.finality_delay.lock().mul_f64(1.5) + ORDERING_DELAY
+        self.shared.finality_delay.lock().get_expected_latency()
     }
 
-    /// Measures from the batch's timestamp, so that a validator cannot raise the estimate by
-    /// forwarding late. `latency` bounds the effect of clock error and of an old receipt. Returns the sample.
+    /// `latency` bounds the effect of clock error and of an old receipt. Returns the sample.
     fn record_finality_delay(&self, receipt: &VerifiedReceipt, latency: Duration) -> Duration {
         let age_ms = get_unix_time_ms().saturating_sub(self.compute_ordered_ms(receipt.header()));
         let sample = Duration::from_millis(age_ms).min(latency);
-        let mut average = self.shared.finality_delay.lock();
-        *average = (*average * 7 + sample) / 8;
+        self.shared.finality_delay.lock().record_sample(sample);
         sample
     }
 }

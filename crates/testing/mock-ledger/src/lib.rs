@@ -26,6 +26,7 @@ use tokio::time::Instant;
 
 pub const INITIAL_BALANCE: u64 = 1_000_000;
 pub const RETRY_DELAY: Duration = Duration::from_millis(300);
+const RECEIPT_POLL_INTERVAL: Duration = Duration::from_millis(20);
 const SERVICE_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -40,6 +41,8 @@ pub enum Behaviour {
     Overloaded,
     /// Orders one request per `SERVICE_INTERVAL`, oldest first.
     Backlogged,
+    /// Orders a request at once, and gives no receipt. It has no height but that of genesis.
+    Lagging,
     /// Orders nothing, and signs the absence of a request once it has expired.
     Halted,
     /// Executes a request, but reports a bad signature.
@@ -71,6 +74,8 @@ pub struct Records {
     pub behaviours: [Behaviour; 4],
     /// The validator, time and body of each submission.
     pub submissions: Vec<(usize, Instant, Bytes)>,
+    /// The validator of each read of a receipt.
+    pub receipt_reads: Vec<usize>,
     pub executed: Vec<Request>,
     receipts: HashMap<RequestKey, Certified<Receipt>>,
     urls: Vec<String>,
@@ -99,6 +104,7 @@ pub async fn start_ledger(behaviours: [Behaviour; 4]) -> (Arc<MockLedger>, Clien
         urls.push(format!("http://{}", listener.local_addr().unwrap()));
         let router = Router::new()
             .route(paths::REQUESTS, post(handle_submission))
+            .route(paths::RECEIPT, get(handle_receipt_read))
             .route(paths::ACCOUNT_PROOF, get(handle_account_read))
             .route(paths::ACCOUNTS, get(handle_table_read))
             .route(paths::CERTIFICATE, get(handle_certificate_read))
@@ -147,6 +153,7 @@ impl MockLedger {
             lanes: vec![(LaneState { header, table: LaneTable::default() }, None)],
             behaviours,
             submissions: Vec::new(),
+            receipt_reads: Vec::new(),
             executed: Vec::new(),
             receipts: HashMap::new(),
             state: state.clone(),
@@ -230,7 +237,7 @@ impl MockLedger {
     }
 
     /// Finalizes an empty batch, as an idle ledger does before it signs an absence.
-    fn advance_time_past(&self, time_ms: u64) {
+    pub fn advance_time_past(&self, time_ms: u64) {
         let mut records = self.records.lock();
         let last = records.certificate.statement;
         if last.timestamp_ms <= time_ms {
@@ -311,7 +318,7 @@ impl MockLedger {
         let (mut certificate, mut value) = (records.certificate.clone(), records.state.clone());
         assert!(min_height <= certificate.statement.height);
         match records.behaviours[index] {
-            Behaviour::Replays => {
+            Behaviour::Replays | Behaviour::Lagging => {
                 certificate = FinalityCertificate::genesis(&self.committee).into_inner();
                 value = self.genesis_state.clone();
             }
@@ -391,6 +398,10 @@ async fn handle_submission(
         _ if !is_saved && ledger.has_key_conflict(&signed.request) => {
             return Err(refuse_call(ErrorCode::KeyConflict));
         }
+        Behaviour::Lagging => {
+            ledger.execute_request(&signed);
+            std::future::pending().await
+        }
         Behaviour::RefusesButOrders => {
             ledger.execute_request(&signed);
             return Err(refuse_call(ErrorCode::InvalidSignature));
@@ -412,6 +423,28 @@ async fn handle_submission(
         _ => ledger.execute_request(&signed),
     };
     Ok(encode(&RequestStatus::Saved(Box::new(receipt))))
+}
+
+/// Only an honest validator, and one that alters the outcome, give a receipt.
+async fn handle_receipt_read(
+    Extension((ledger, index)): Validator,
+    Path((member, id)): Path<(MemberIndex, RequestId)>,
+) -> Result<Vec<u8>, Response> {
+    ledger.records.lock().receipt_reads.push(index);
+    let behaviour = ledger.apply_common_faults(index).await?;
+    if !matches!(behaviour, Behaviour::Honest | Behaviour::AltersValue) {
+        return Err(refuse_call(ErrorCode::UnknownRequest));
+    }
+    loop {
+        tokio::time::sleep(RECEIPT_POLL_INTERVAL).await;
+        let receipt = ledger.records.lock().receipts.get(&RequestKey { member, id }).cloned();
+        if let Some(mut receipt) = receipt {
+            if behaviour == Behaviour::AltersValue {
+                receipt.value.leaf.outcomes[0] = RowOutcome::NotOwner.into();
+            }
+            return Ok(encode(&receipt));
+        }
+    }
 }
 
 async fn handle_account_read(

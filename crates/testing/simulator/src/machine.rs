@@ -75,6 +75,8 @@ pub struct Process {
     pub height: Height,
     /// Requests that the replica accepted and has not finalized, with the time of acceptance.
     pub accepted: Vec<(usize, u64)>,
+    /// Requests whose clients wait here for the receipt only.
+    pub receipt_reads: Vec<usize>,
 }
 
 #[derive(Default)]
@@ -146,6 +148,7 @@ impl Process {
             mute_periods_ms: BTreeMap::new(),
             height: machine.disk.get_height(),
             accepted: Vec::new(),
+            receipt_reads: Vec::new(),
         }
     }
 

@@ -36,7 +36,7 @@ pub(crate) async fn get_request(
 ) -> Result<Json<RequestRecord>, ApiError> {
     let key = RequestKey { member, id };
     let (finalized, request_index) =
-        api.find_first_request(key).await?.ok_or_else(|| create_unknown_request_error(key))?;
+        api.find_first_request(key, 0).await?.ok_or_else(|| create_unknown_request_error(key))?;
     let (earlier, rest) = finalized.batch.requests.split_at(request_index);
     let first_index: usize = earlier.iter().map(|signed| signed.request.operations.len()).sum();
     let outcomes = finalized.derive_outcomes();

@@ -25,7 +25,7 @@ use silverbrook_runtime::blocking_pool::BlockingPool;
 use silverbrook_runtime::finalized::{FinalizedEvent, FinalizedHead};
 use silverbrook_runtime::supervisor::Supervisor;
 use silverbrook_storage::Storage;
-use silverbrook_types::{Epoch, EpochHistory, EpochPage, Height};
+use silverbrook_types::{Epoch, EpochHistory, EpochPage, Height, RequestKey};
 use tokio::sync::{broadcast, watch};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
@@ -45,6 +45,11 @@ pub trait Source: Send + Sync {
     fn request_heartbeat(&self);
     /// Asks for an aggregate that covers the finalized `height`.
     fn request_aggregate(&self, height: Height);
+    /// True only if it is certain without a look-up that no batch since `since_ms` whose waiters were
+    /// woken holds `key`.
+    fn is_request_absent(&self, _key: RequestKey, _since_ms: u64) -> bool {
+        false
+    }
 }
 
 pub struct Handles {

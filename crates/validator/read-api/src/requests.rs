@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use axum::extract::State;
 use silverbrook_api::server::{Path, ProblemResponse, Query};
-use silverbrook_api::{Certified, ErrorCode, WaitQuery, paths};
+use silverbrook_api::{Certified, ErrorCode, ReceiptQuery, paths};
 use silverbrook_runtime::clock::get_unix_ms;
 use silverbrook_storage::RequestLookup;
 use silverbrook_types::{FinalizedBatch, MemberIndex, Receipt, RequestId, RequestKey};
@@ -20,21 +20,21 @@ const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(250);
 
 /// Look up or wait for the receipt of a request
 ///
-/// Returns the first request that the member saved under the id, at any age.
+/// Returns the first request that the member saved under the id, at any age unless `since_ms` is given.
 #[utoipa::path(get, path = paths::RECEIPT, tag = "requests",
     params(("member" = u16, Path), ("id" = String, Path, description = "32 hexadecimal digits"),
-        WaitQuery),
+        ReceiptQuery),
     responses(ProblemResponse, (status = 200, description = "A Borsh `Certified<Receipt>`",
         body = Binary, content_type = "application/octet-stream")))]
 pub(crate) async fn get_receipt(
     State(api): ApiState,
     Path((member, id)): Path<(MemberIndex, RequestId)>,
-    Query(query): Query<WaitQuery>,
+    Query(query): Query<ReceiptQuery>,
 ) -> Result<Borsh<Certified<Receipt>>, ApiError> {
     let (key, deadline) = (RequestKey { member, id }, compute_deadline(query.wait_ms));
     let _permit = api.limits.waiting_reads.try_acquire()?;
     let mut waiter = api.handles.receipts.register_waiter(key);
-    let receipt = match api.find_first_request(key).await? {
+    let receipt = match api.find_first_request(key, query.since_ms).await? {
         Some((batch, request_index)) => api.build_receipt(batch, request_index).await?,
         None => timeout_at(deadline, waiter.wait_for_receipt())
             .await
@@ -59,14 +59,20 @@ impl ReadApi {
         Ok(())
     }
 
-    /// The batch of the first request with `key`, and the request's index in it.
+    /// The batch of the first request with `key` since `since_ms`, and the request's index in it.
     pub(crate) async fn find_first_request(
         &self,
         key: RequestKey,
+        since_ms: u64,
     ) -> Result<Option<(Arc<FinalizedBatch>, usize)>, ApiError> {
         self.check_member(key.member)?;
         self.get_ready_height()?;
-        match self.run_blocking(move |all| Ok(all.storage.find_request(key, 0, |_| true)?)).await? {
+        if self.handles.source.is_request_absent(key, since_ms) {
+            return Ok(None);
+        }
+        let search =
+            self.run_blocking(move |all| Ok(all.storage.find_request(key, since_ms, |_| true)?));
+        match search.await? {
             RequestLookup::Found { batch, request_index } => Ok(Some((batch, request_index))),
             RequestLookup::Absent { .. } => Ok(None),
         }

@@ -7,6 +7,7 @@ use silverbrook_api::{
     Certified, Cursor, DEFAULT_PAGE_ENTRIES, ErrorCode, FeedEntry, FeedPage, FeedQuery, LaneQuery,
     MAX_LANE_PAGE_BYTES, PageCursor, paths,
 };
+use silverbrook_hedging::MIN_HEDGE_DELAY;
 use silverbrook_types::limits::MAX_PAGE_ENTRIES;
 use silverbrook_types::{
     CommonHeight, FinalityHeader, Height, LaneStart, MemberIndex, Timeline, TransferPage,
@@ -15,7 +16,7 @@ use silverbrook_types::{
 
 use super::feed_cache::ProvedFeed;
 use super::{HistoryReader, append_query, find_later_start};
-use crate::failover::{LastError, MIN_HEDGE_DELAY, Schedule};
+use crate::failover::{LastError, Schedule};
 use crate::{CallError, Client, ClientError, ProofError};
 
 const OWN_LOG_TIMEOUT: Duration = Duration::from_secs(1);

@@ -1,11 +1,12 @@
 //! Past heights: finding them by time or date, and reading their balances.
 
 use silverbrook_api::{AccountRecord, Certified, ErrorCode, StatementQuery, TimeQuery, paths};
+use silverbrook_hedging::MIN_HEDGE_DELAY;
 use silverbrook_types::limits::MAX_CLOCK_DRIFT_MS;
 use silverbrook_types::{AccountId, FinalityCertificate, Height};
 
 use super::{HistoryReader, LedgerPoint, Period, append_query};
-use crate::failover::{LastError, MIN_HEDGE_DELAY, Schedule};
+use crate::failover::{LastError, Schedule};
 use crate::read::{create_table_schedule, verify_table};
 use crate::transport::MAX_SMALL_BODY_BYTES;
 use crate::{Client, ClientError, ProofError, VerifiedAccountTable, get_unix_time_ms};

@@ -15,7 +15,7 @@ use silverbrook_mock_ledger::{
 };
 use silverbrook_types::*;
 
-const TIMEOUT: Duration = Duration::from_secs(60);
+pub const TIMEOUT: Duration = Duration::from_secs(60);
 const SHORT_EXPIRY: Duration = Duration::from_millis(300);
 
 fn expect_saved(completion: Completion) -> SavedOperations {
@@ -25,7 +25,7 @@ fn expect_saved(completion: Completion) -> SavedOperations {
     }
 }
 
-async fn submit_transfer(client: &Client, signer: &RequestSigner) -> SavedOperations {
+pub async fn submit_transfer(client: &Client, signer: &RequestSigner) -> SavedOperations {
     let request = signer.sign_request(vec![create_transfer(5, false)], DEFAULT_EXPIRY).unwrap();
     expect_saved(client.submit_request(request, TIMEOUT).await)
 }

@@ -2,7 +2,7 @@
 
 use silverbrook_api::ErrorCode;
 use silverbrook_read_api::{ApiError, Source};
-use silverbrook_types::{Epoch, EpochPage, Height, RESTART_WAIT_ADVICE};
+use silverbrook_types::{Epoch, EpochPage, Height, RESTART_WAIT_ADVICE, RequestKey};
 
 use super::Handles;
 
@@ -28,5 +28,9 @@ impl Source for Handles {
 
     fn request_aggregate(&self, height: Height) {
         self.aggregation.request_height(height);
+    }
+
+    fn is_request_absent(&self, key: RequestKey, since_ms: u64) -> bool {
+        self.admission.request_filter.read().is_absent(key, since_ms)
     }
 }

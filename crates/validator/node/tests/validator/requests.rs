@@ -86,6 +86,24 @@ fn receipt_can_be_awaited_without_the_signed_bytes() {
 }
 
 #[test]
+fn other_validator_gives_a_recent_receipt_before_and_after_it_is_saved() {
+    let cluster = Cluster::start(4);
+    let since_ms = get_unix_ms() - 1;
+    let request = cluster.sign_request(0, 1, vec![create_transfer(0, 1, 5)]);
+    let path = format!("{}?since_ms={since_ms}", paths::format_receipt(request.request.key));
+    let read_receipt = || {
+        parse_borsh::<Certified<Receipt>>(cluster.get(1, &format!("{path}&wait_ms=60000"))).value
+    };
+    expect_problem(cluster.get(1, &format!("{path}&wait_ms=0")), ErrorCode::UnknownRequest);
+    std::thread::scope(|scope| {
+        let waiter = scope.spawn(read_receipt);
+        let receipt = cluster.save(0, &request);
+        assert_eq!(waiter.join().unwrap(), receipt);
+        assert_eq!(read_receipt(), receipt);
+    });
+}
+
+#[test]
 fn bad_input_gets_a_specific_error_and_changes_nothing() {
     let cluster = Cluster::start(1);
     let transfers = || vec![create_transfer(0, 1, 5)];

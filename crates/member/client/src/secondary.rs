@@ -1,0 +1,113 @@
+//! Asks a second validator for the receipt of each submission. [`Secondary`] has the rule.
+//!
+//! A receipt raises the verified height, whichever validator sent it, and every read asks for that
+//! height. So a read after such a receipt waits for an own validator that is behind, or leaves it.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use silverbrook_api::{ReceiptQuery, paths};
+use silverbrook_hedging::{SILENCE_GRACE_PERIOD, Secondary};
+use silverbrook_types::ValidatorIndex;
+use silverbrook_types::limits::MAX_EXPIRY_MS;
+use tokio::sync::oneshot;
+use tokio::time::{Instant, timeout};
+
+use crate::history::append_query;
+use crate::submit::Submission;
+use crate::transport::MAX_SMALL_BODY_BYTES;
+use crate::{CallError, Client, VerifiedReceipt};
+
+/// The mean time between two such calls of one process. A member that batches sends fewer requests.
+const MIN_CALL_INTERVAL: Duration = Duration::from_micros(400);
+/// How far the calls may be ahead of that rate.
+const MAX_BURST: Duration = Duration::from_millis(100);
+
+/// The secondary of one route, with the origin of its times. `None` until the route has had a receipt,
+/// so that a command with one request opens no second connection.
+#[derive(Default)]
+pub(crate) struct RouteSecondary(Mutex<Option<(Secondary<ValidatorIndex>, Instant)>>);
+
+impl RouteSecondary {
+    pub(crate) fn enable_calls(&self) {
+        self.0.lock().get_or_insert_with(|| (Secondary::default(), Instant::now()));
+    }
+}
+
+impl Client {
+    /// Starts one call, which is never repeated. The result closes without a receipt if no call is
+    /// made or it fails. Drop it when `entry_validator` or another has given the receipt.
+    pub(crate) fn request_secondary_receipt(
+        &self,
+        submission: &Arc<Submission>,
+        entry_validator: Option<ValidatorIndex>,
+    ) -> oneshot::Receiver<VerifiedReceipt> {
+        let (sender, receiver) = oneshot::channel();
+        if let Some(validator) = self.select_secondary(entry_validator) {
+            let (client, submission) = (self.clone(), submission.clone());
+            tokio::spawn(async move {
+                let lag = client.deliver_receipt(validator, &submission, sender).await;
+                if let Some((secondary, _)) = &mut *client.route.secondary.0.lock() {
+                    secondary.record_lag(validator, lag);
+                }
+            });
+        }
+        receiver
+    }
+
+    fn select_secondary(&self, entry_validator: Option<ValidatorIndex>) -> Option<ValidatorIndex> {
+        let (suspensions, now) = (&self.shared.suspensions, Instant::now());
+        let mut due_at = self.shared.secondary_call_due_at.lock();
+        let mut state = self.route.secondary.0.lock();
+        let (secondary, origin) = state.as_mut().filter(|_| *due_at <= now + MAX_BURST)?;
+        let is_usable = |validator| {
+            Some(validator) != entry_validator && suspensions.get_fault(validator).is_none()
+        };
+        // The signers of a certificate were the fastest two thirds.
+        let list_signers = || {
+            let (mut validators, certificate) =
+                (self.route.list_validators().to_vec(), suspensions.get_highest_certificate());
+            validators.retain(|&it| certificate.as_ref().is_some_and(|c| c.signers.contains(it)));
+            validators
+        };
+        let validator =
+            secondary.select_validator(now - *origin, is_usable, list_signers, &mut rand::rng())?;
+        *due_at = now.max(*due_at) + MIN_CALL_INTERVAL;
+        Some(validator)
+    }
+
+    /// Returns the lag for [`Secondary::record_lag`].
+    async fn deliver_receipt(
+        &self,
+        validator: ValidatorIndex,
+        submission: &Submission,
+        mut sender: oneshot::Sender<VerifiedReceipt>,
+    ) -> Option<Duration> {
+        let mut call = std::pin::pin!(self.wait_for_receipt(validator, submission));
+        tokio::select! {
+            result = &mut call => {
+                _ = sender.send(result.ok()?);
+                Some(Duration::ZERO)
+            }
+            () = sender.closed() => {
+                let first_receipt_at = Instant::now();
+                timeout(SILENCE_GRACE_PERIOD, call).await.ok()?.ok()?;
+                Some(first_receipt_at.elapsed())
+            }
+        }
+    }
+
+    async fn wait_for_receipt(
+        &self,
+        validator: ValidatorIndex,
+        submission: &Submission,
+    ) -> Result<VerifiedReceipt, CallError> {
+        let request = &submission.signed.request;
+        let since_ms = request.expiry_ms.saturating_sub(MAX_EXPIRY_MS);
+        let query = ReceiptQuery { since_ms, wait_ms: None };
+        let path = append_query(&paths::format_receipt(request.key), &query);
+        let receipt = self.get_endpoint(validator).get_borsh(&path, MAX_SMALL_BODY_BYTES).await?;
+        self.verify_receipt(request.clone(), submission.digest, receipt).await
+    }
+}

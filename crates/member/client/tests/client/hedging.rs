@@ -1,0 +1,81 @@
+//! Receipts from the secondary, and the fan-out of a request that the ledger omits.
+
+use std::time::Duration;
+
+use silverbrook_client::*;
+use silverbrook_mock_ledger::Behaviour::*;
+use silverbrook_mock_ledger::{INITIAL_BALANCE, MockLedger, create_transfer, start_ledger};
+use silverbrook_types::*;
+use tokio::time::{Instant, sleep};
+
+use crate::failover::{TIMEOUT, submit_transfer};
+
+fn count_all_submissions(ledger: &MockLedger) -> usize {
+    ledger.records.lock().submissions.len()
+}
+
+#[tokio::test]
+async fn receipt_comes_from_the_secondary_without_a_second_submission_and_reads_include_it() {
+    let (ledger, client, signer) = start_ledger([Honest; 4]).await;
+    submit_transfer(&client, &signer).await;
+    assert!(ledger.records.lock().receipt_reads.is_empty(), "a first request needs one connection");
+    ledger.records.lock().behaviours[0] = Lagging;
+    ledger.records.lock().submissions.clear();
+    for _ in 0..3 {
+        submit_transfer(&client, &signer).await;
+    }
+    assert_eq!((ledger.count_submissions(0), count_all_submissions(&ledger)), (3, 3));
+    let read = client.get_account(AccountId(1), Height(0), TIMEOUT).await.unwrap();
+    assert_eq!(read.account().unwrap().balance, Amount(INITIAL_BALANCE + 20));
+}
+
+#[tokio::test]
+async fn false_receipt_of_the_secondary_is_ignored_and_it_is_replaced() {
+    let (ledger, client, signer) =
+        start_ledger([Backlogged, AltersValue, AltersValue, Honest]).await;
+    while ledger.records.lock().receipt_reads.iter().all(|&index| index != 1)
+        || ledger.records.lock().receipt_reads.iter().all(|&index| index != 2)
+    {
+        assert_eq!(submit_transfer(&client, &signer).await.outcomes(), [Outcome::Applied]);
+        assert!(count_all_submissions(&ledger) < 200, "the secondary is never replaced");
+    }
+}
+
+#[tokio::test]
+async fn stalled_ledger_gets_one_read_of_the_receipt() {
+    let (ledger, client, signer) = start_ledger([Honest; 4]).await;
+    submit_transfer(&client, &signer).await;
+    ledger.records.lock().behaviours = [Halted; 4];
+    let request = signer.sign_request(vec![create_transfer(5, false)], DEFAULT_EXPIRY).unwrap();
+    let completion = client.submit_request(request, Duration::from_secs(3)).await;
+    assert!(matches!(completion, Completion::Unknown { .. }), "got {completion:?}");
+    assert_eq!(ledger.records.lock().receipt_reads.len(), 1);
+}
+
+/// Every validator drops the request. Returns the time from its call of the second validator to that of
+/// the fourth.
+async fn measure_copy_interval(is_ledger_advancing: bool) -> Duration {
+    let (ledger, client, signer) = start_ledger([Halted; 4]).await;
+    let request = signer.sign_request(vec![create_transfer(5, false)], DEFAULT_EXPIRY).unwrap();
+    tokio::spawn(async move { client.submit_request(request, TIMEOUT).await });
+    loop {
+        if is_ledger_advancing {
+            ledger.advance_time_past(get_unix_time_ms());
+        }
+        sleep(Duration::from_millis(50)).await;
+        let submissions = &ledger.records.lock().submissions;
+        let find_first = |index| Some(submissions.iter().find(|it| it.0 == index)?.1);
+        if let Some(times) = (1..4).map(find_first).collect::<Option<Vec<Instant>>>() {
+            return *times.iter().max().unwrap() - *times.iter().min().unwrap();
+        }
+    }
+}
+
+#[tokio::test]
+async fn request_goes_to_three_validators_at_once_only_if_the_ledger_advances_without_it() {
+    // Hedges follow the first after 700 and 2,100 ms.
+    let limit = Duration::from_secs(2);
+    let (advancing, stalled) =
+        tokio::join!(measure_copy_interval(true), measure_copy_interval(false));
+    assert!(advancing < limit && stalled >= limit, "{advancing:?} and {stalled:?}");
+}
