@@ -28,9 +28,7 @@ pub fn sum_costs(requests: &[SignedRequest]) -> usize {
 pub struct Deadlines {
     /// The leader timeout `T`.
     pub timeout_ms: u64,
-    /// The proving allowance `A`.
-    pub allowance_ms: u64,
-    /// The load `N`: the allowance of the requests that one batch interval orders.
+    /// The load `N`: the allowance of the requests that one batch interval finalizes.
     pub load_ms: u64,
     /// The cost per second that every member is promised, and its sum over all members.
     pub fair_share: u64,
@@ -41,7 +39,7 @@ pub struct Deadlines {
 impl Deadlines {
     /// The time from the arrival of a batch to its finality.
     pub fn get_deadline_ms(&self) -> u64 {
-        self.timeout_ms + self.allowance_ms
+        self.timeout_ms + self.load_ms
     }
 
     /// The cost that one report holds.

@@ -19,7 +19,6 @@ const EXPIRY_MS: u64 = 60_000;
 /// The deadline is 1 s, and the quantum 100.
 const DEADLINES: Deadlines = Deadlines {
     timeout_ms: 1000,
-    allowance_ms: 0,
     load_ms: 0,
     fair_share: 200,
     total_share: 80_000,

@@ -2,7 +2,7 @@
 
 use std::cmp::Reverse;
 
-use silverbrook_types::{Time, ValidatorIndex};
+use silverbrook_types::{SignerSet, Time, ValidatorIndex};
 
 use super::prover_record::{PoolState, ProverRecord};
 
@@ -47,6 +47,7 @@ impl<'a> ProverRanking<'a> {
     pub fn new(
         mut input: RankingInput,
         usable: impl Iterator<Item = Candidate<'a>> + Clone,
+        voters: Option<&SignerSet>,
     ) -> Self {
         let RankingInput { now, pool, work_ms, .. } = input;
         // A late first choice without a record may have accomplices. Load only delays its answer.
@@ -54,6 +55,11 @@ impl<'a> ProverRanking<'a> {
             prover.is_late(now)
                 && prover.assignment.is_some_and(|running| running.is_primary)
                 && prover.proof_count < REDUNDANT_TRUST_PROOF_COUNT
+        });
+        // Faulty provers that abstain get no batch, and those that vote spare the quorum its slowest voters.
+        let voters = voters.filter(|_| input.is_redundant);
+        let usable = usable.filter(|(index, prover)| {
+            prover.is_verified() || voters.is_none_or(|voters| voters.contains(*index))
         });
         // A late prover must not keep the others from being suitable.
         let mut ranked: Vec<_> = (usable.filter(|(_, prover)| !prover.is_late(now)))

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use silverbrook_types::{
-    AvailablePeers, BatchId, BatchRef, Committee, Height, Time, ValidatorIndex,
+    AvailablePeers, BatchId, BatchRef, Committee, Height, SignerSet, Time, ValidatorIndex,
 };
 
 use super::prover_ranking::{FULL_PROVER_COUNT, ProverRanking, RankingInput};
@@ -33,6 +33,8 @@ pub struct ProverScheduler {
 #[derive(Clone, Copy)]
 pub struct SchedulerLimits<'a> {
     pub peers: &'a AvailablePeers,
+    /// The signers of the highest QC. `None` in a small set, which may have one large machine.
+    pub voters: Option<&'a SignerSet>,
     pub batch_latency_ms: u64,
     /// Rule V4.
     pub waste_interval_ms: u64,
@@ -280,7 +282,7 @@ impl ProverScheduler {
             .provers
             .iter()
             .filter(|(index, prover)| peers.contains(**index) && prover.thread_count > 0);
-        ProverRanking::new(input, usable.map(|(&index, prover)| (index, prover)))
+        ProverRanking::new(input, usable.map(|(&index, prover)| (index, prover)), limits.voters)
     }
 
     fn get_assignment(&self, prover: ValidatorIndex, id: BatchId) -> Option<Assignment> {

@@ -12,7 +12,6 @@
 //! A complaint binds nobody and needs `1.5 f + 1` signers to take effect, so each rule only has to be
 //! rarely wrong, and to fire at most honest validators when the leader is at fault.
 
-mod allowance;
 mod catch_up_claims;
 mod link_check;
 mod own_health;
@@ -22,11 +21,10 @@ mod trial;
 mod tuning;
 
 use serde::{Deserialize, Serialize};
-use silverbrook_mempool::Deadlines;
+use silverbrook_mempool::{Deadlines, DecayingSum};
 use silverbrook_types::limits::MAX_CLOCK_DRIFT_MS;
 use silverbrook_types::{Height, Round, Time};
 
-use self::allowance::Allowances;
 pub use self::catch_up_claims::CatchUpClaims;
 use self::link_check::LinkCheck;
 pub use self::link_check::{LinkAction, ProbeResults};
@@ -45,6 +43,7 @@ const MAX_EXCUSED_AGE_MS: u64 = 4000;
 /// After two backoffs of the leader timeout, a term lasts this long. Otherwise terms pass at network
 /// speed while too many validators recover for any to succeed.
 const PACED_TERM_MS: u64 = 500;
+const LOAD_PERIOD_MS: u64 = 1000;
 
 #[derive(
     Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, strum::IntoStaticStr,
@@ -108,7 +107,8 @@ pub struct LeaderMonitor {
     term_duration_ms: u64,
     health: OwnHealth,
     progress: ProgressTracker,
-    allowances: Allowances,
+    /// The allowances of the finalized batches. The sum decays on the leader's clock, so a stall does not lower it.
+    load: DecayingSum<LOAD_PERIOD_MS>,
     clock: RequestClock,
     /// The recent terms that ended with slow votes, and with omitted requests.
     trials: Backoff,
@@ -135,7 +135,7 @@ impl LeaderMonitor {
             term_duration_ms: config.term_duration_ms,
             health: OwnHealth::new(now),
             progress: ProgressTracker::new(now),
-            allowances: Allowances::default(),
+            load: DecayingSum::default(),
             clock: RequestClock::default(),
             trials: Backoff::default(),
             omissions: Backoff::default(),
@@ -147,13 +147,11 @@ impl LeaderMonitor {
 
     pub fn get_deadlines(&self, settings: &Settings) -> Deadlines {
         let Settings { leader_timeout_ms, batch_interval_ms, .. } = *settings;
-        let allowance_ms = (self.allowances.get_max_ms())
-            .min(leader_timeout_ms * self.tuning.max_allowance_percent / 100);
-        let load_ms = self.allowances.get_load_ms(self.get_checked_clock_ms(), batch_interval_ms);
+        let load_ms =
+            self.load.get_sum(self.get_checked_time()) as u64 * batch_interval_ms / LOAD_PERIOD_MS;
         Deadlines {
             timeout_ms: leader_timeout_ms * (1 + self.count_backoffs()),
-            allowance_ms,
-            load_ms: load_ms.min(allowance_ms),
+            load_ms: load_ms.min(leader_timeout_ms * self.tuning.max_load_percent / 100),
             fair_share: settings.fair_share,
             total_share: settings.total_share,
             clock: self.clock.clock(),
@@ -199,7 +197,7 @@ impl LeaderMonitor {
 
     /// Rule L6. Followers would wait for their whole timeout, which a long outage has multiplied.
     pub fn is_disk_blocked(&self, deadlines: &Deadlines) -> bool {
-        self.health.get_write_wait_ms() > self.tuning.compute_timeouts(deadlines, 0).write_ms
+        self.health.get_write_wait_ms() > self.tuning.compute_timeouts(deadlines, 0, 0).write_ms
     }
 
     /// Rule L6. The leader calls this after [`Self::check_leader`].
@@ -218,15 +216,13 @@ impl LeaderMonitor {
     }
 
     pub fn append_batch(&mut self, now: Time, height: Height, cost: usize) {
-        let arrival = (now, self.get_checked_clock_ms());
-        self.progress.append_batch(arrival, height);
+        let arrival = (now, self.get_checked_time().monotonic_ms);
         let allowance_ms = cost as u64 / self.tuning.cost_per_allowance_ms.max(1);
-        self.allowances.append_batch(arrival, height, allowance_ms);
+        self.progress.append_batch(arrival, height, allowance_ms);
     }
 
     pub fn revert_above(&mut self, height: Height) {
         self.progress.revert_above(height);
-        self.allowances.revert_above(height);
     }
 
     pub fn check_leader(
@@ -235,7 +231,7 @@ impl LeaderMonitor {
         settings: &Settings,
         observation: &Observation,
     ) -> Option<ComplaintReason> {
-        self.record_progress(now, settings, observation);
+        self.record_progress(now, observation);
         let (elapsed_ms, is_observing) =
             self.health.record_check(now, observation, settings.leader_timeout_ms);
         if !is_observing {
@@ -250,7 +246,9 @@ impl LeaderMonitor {
         let counted_ms = elapsed_ms.min(now.since(start_ms));
         let waits = self.progress.measure_waits(now, observation, (start_ms, counted_ms));
         let deadlines = self.get_deadlines(settings);
-        let timeouts = self.tuning.compute_timeouts(&deadlines, observation.quorum_delay_ms);
+        let allowance_ms = self.progress.batches().front().map_or(0, |batch| batch.allowance_ms);
+        let timeouts =
+            self.tuning.compute_timeouts(&deadlines, allowance_ms, observation.quorum_delay_ms);
         // A lossy link also makes the leader congested, which stops its other timers. A backlog or a
         // high load delays replies on a sound link too, and leaves no time for more probes.
         let pending_ms = self.progress.pending_since_ms().map_or(0, |since_ms| now.since(since_ms));
@@ -318,22 +316,23 @@ impl LeaderMonitor {
             }) && observation.proposed_timestamp_ms.is_some_and(|timestamp_ms| {
                 timestamp_ms < self.get_min_timestamp_ms(now, deadlines, observation.ordered_height)
             });
-        if waits.proof_ms > timeouts.step_ms {
+        if waits.proof_ms > timeouts.proof_ms {
             return Some(ComplaintReason::ProofTimeout);
         }
-        let is_overdue =
-            waits.certificate_ms > timeouts.step_ms || waits.finality_ms > timeouts.finality_ms;
+        let is_overdue = waits.certificate_ms > timeouts.certificate_ms
+            || waits.finality_ms > timeouts.finality_ms;
         (is_proposal_stale || is_overdue).then_some(ComplaintReason::FinalityTimeout)
     }
 
-    fn record_progress(&mut self, now: Time, settings: &Settings, observation: &Observation) {
+    fn record_progress(&mut self, now: Time, observation: &Observation) {
+        let allowance_ms = self.progress.remove_finalized(observation.finalized_height);
+        self.load.add_cost(self.get_checked_time(), allowance_ms as usize);
         self.progress.update_timers(now, observation);
         let height = observation.finalized_height;
         let is_idle = self.progress.has_term_certificate() && self.progress.batches().is_empty();
         if std::mem::replace(&mut self.finalized_height, height) != height || is_idle {
             self.failed_term_count = 0;
         }
-        self.allowances.remove_old(now, height, settings.leader_timeout_ms);
         self.trials.forget_terms(now, self.tuning.trial_memory_ms);
         self.omissions.forget_terms(now, self.tuning.trial_memory_ms);
     }
@@ -343,7 +342,7 @@ impl LeaderMonitor {
     }
 
     /// The leader's clock at the last check. The time since then may turn out not to count.
-    fn get_checked_clock_ms(&self) -> u64 {
-        self.health.checked_ms() - self.clock.clock().stopped_ms
+    fn get_checked_time(&self) -> Time {
+        Time { monotonic_ms: self.health.checked_ms() - self.clock.clock().stopped_ms, unix_ms: 0 }
     }
 }

@@ -28,6 +28,8 @@ pub struct UnfinalizedBatch {
     /// The arrival on the monotonic clock, and on the leader's.
     pub arrival_ms: u64,
     pub clock_ms: u64,
+    /// Rule L1. It follows from the batch's cost alone, so no prover's speed changes it.
+    pub allowance_ms: u64,
     /// The time in this term for which it has waited for votes, and not only for a proof.
     voting_ms: u64,
 }
@@ -87,13 +89,31 @@ impl ProgressTracker {
         *self = Self { batches, term_start_ms: now.monotonic_ms, ..Self::default() };
     }
 
-    pub fn append_batch(&mut self, (now, clock_ms): (Time, u64), height: Height) {
+    pub fn append_batch(
+        &mut self,
+        (now, clock_ms): (Time, u64),
+        height: Height,
+        allowance_ms: u64,
+    ) {
         let arrival_ms = now.monotonic_ms;
-        self.batches.push_back(UnfinalizedBatch { height, arrival_ms, clock_ms, voting_ms: 0 });
+        self.batches.push_back(UnfinalizedBatch {
+            height,
+            arrival_ms,
+            clock_ms,
+            allowance_ms,
+            voting_ms: 0,
+        });
     }
 
     pub fn revert_above(&mut self, height: Height) {
         self.batches.retain(|batch| batch.height <= height);
+    }
+
+    /// Returns the sum of the allowances of the batches up to `height`.
+    pub fn remove_finalized(&mut self, height: Height) -> u64 {
+        let removed =
+            std::iter::from_fn(|| self.batches.pop_front_if(|batch| batch.height <= height));
+        removed.map(|batch| batch.allowance_ms).sum()
     }
 
     pub fn batches(&self) -> &VecDeque<UnfinalizedBatch> {
@@ -120,7 +140,6 @@ impl ProgressTracker {
 
     pub fn update_timers(&mut self, now: Time, observation: &Observation) {
         let Observation { certified_round, proved_height, finalized_height, .. } = *observation;
-        while self.batches.pop_front_if(|batch| batch.height <= finalized_height).is_some() {}
         self.has_term_certificate |=
             *self.inherited_round.get_or_insert(certified_round) != certified_round;
         // A term's first proposal holds a quorum's timeouts.

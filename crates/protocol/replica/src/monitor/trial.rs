@@ -71,7 +71,9 @@ impl SlownessDetector {
         for (timer, is_running) in [(&mut self.late, is_late), (&mut self.overdue, is_overdue)] {
             // The margin above the limit lets a complaint outlast a timely moment.
             timer.excess_ms = match is_running {
-                true => (timer.excess_ms + elapsed_ms).min(timer.limit_ms + timeouts.step_ms),
+                true => {
+                    (timer.excess_ms + elapsed_ms).min(timer.limit_ms + timeouts.certificate_ms)
+                }
                 false => timer.excess_ms.saturating_sub(elapsed_ms),
             };
         }

@@ -6,9 +6,9 @@ use serde::Deserialize;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct ReplacementTuning {
-    /// L2: the longest time without a message from a leader that has pending work, beyond a quarter of the allowance.
+    /// L2: the longest time without a message from a leader that has pending work, beyond a quarter of the load.
     pub silence_percent: u64,
-    /// L3: the time that a batch may wait for its finality, beyond the allowance.
+    /// L3: the time that a batch may wait for its finality, beyond the load.
     pub finality_percent: u64,
     /// L3: the time that a proposal may wait for its QC once it is too old for a vote.
     pub stale_proposal_percent: u64,
@@ -25,9 +25,9 @@ pub struct ReplacementTuning {
     pub trial_memory_ms: u64,
     /// L1: a batch waits for the slowest voter of a quorum up to this many times.
     pub quorum_delay_factor: u64,
-    /// L1: the cost of a batch that adds a millisecond to the allowance, and the largest allowance.
+    /// L1: the cost of a batch that adds a millisecond to its allowance, and the largest load.
     pub cost_per_allowance_ms: u64,
-    pub max_allowance_percent: u64,
+    pub max_load_percent: u64,
     /// L1: `T` grows after each run of this many terms that finalize nothing.
     pub terms_per_backoff: u64,
     /// R3: the leader's clock stops once no batch has arrived for this long...
@@ -61,7 +61,7 @@ impl Default for ReplacementTuning {
             trial_memory_ms: 300_000,
             quorum_delay_factor: 4,
             cost_per_allowance_ms: 5,
-            max_allowance_percent: 200,
+            max_load_percent: 200,
             terms_per_backoff: 8,
             clock_stall_percent: 25,
             clock_stopped_percent: 300,
@@ -79,7 +79,8 @@ impl Default for ReplacementTuning {
 #[derive(Clone, Copy, Debug)]
 pub struct Timeouts {
     pub silence_ms: u64,
-    pub step_ms: u64,
+    pub proof_ms: u64,
+    pub certificate_ms: u64,
     pub finality_ms: u64,
     pub stale_proposal_ms: u64,
     pub late_votes_ms: u64,
@@ -95,23 +96,28 @@ pub struct Timeouts {
 }
 
 impl ReplacementTuning {
-    /// `response_delay_ms` is that of the slowest validator of the fastest quorum.
+    /// `allowance_ms` is that of the lowest unfinalized batch, and `response_delay_ms` that of the
+    /// slowest validator of the fastest quorum.
     pub(super) fn compute_timeouts(
         &self,
         deadlines: &silverbrook_mempool::Deadlines,
+        allowance_ms: u64,
         response_delay_ms: u64,
     ) -> Timeouts {
-        let (timeout_ms, allowance_ms) = (deadlines.timeout_ms, deadlines.allowance_ms);
+        let timeout_ms = deadlines.timeout_ms;
+        let load_ms = deadlines.load_ms.min(timeout_ms);
         let scale = |percent: u64| timeout_ms * percent / 100;
         let quorum_ms = self.quorum_delay_factor * response_delay_ms.min(timeout_ms);
         Timeouts {
-            silence_ms: scale(self.silence_percent) + allowance_ms / 4,
-            step_ms: timeout_ms.max(quorum_ms) + allowance_ms.min(timeout_ms),
-            finality_ms: scale(self.finality_percent).max(timeout_ms + quorum_ms) + allowance_ms,
+            silence_ms: scale(self.silence_percent) + load_ms / 4,
+            // A proof needs no vote, so a slow quorum is no excuse. Neither is another batch's size.
+            proof_ms: timeout_ms + allowance_ms.min(3 * timeout_ms) / 4,
+            certificate_ms: timeout_ms.max(quorum_ms) + load_ms,
+            finality_ms: scale(self.finality_percent).max(timeout_ms + quorum_ms) + load_ms,
             stale_proposal_ms: scale(self.stale_proposal_percent),
-            late_votes_ms: scale(self.late_votes_percent).max(quorum_ms) + deadlines.load_ms / 4,
-            late_batch_ms: scale(self.late_batch_percent).max(quorum_ms) + deadlines.load_ms,
-            overdue_batch_ms: scale(2 * self.late_batch_percent).max(quorum_ms) + allowance_ms,
+            late_votes_ms: scale(self.late_votes_percent).max(quorum_ms) + load_ms / 2,
+            late_batch_ms: scale(self.late_batch_percent).max(quorum_ms) + load_ms,
+            overdue_batch_ms: scale(2 * self.late_batch_percent).max(quorum_ms) + load_ms,
             slow_period_ms: scale(self.slow_period_percent),
             clock_stall_ms: scale(self.clock_stall_percent),
             clock_stopped_ms: scale(self.clock_stopped_percent),

@@ -103,13 +103,33 @@ fn l2_silence_counts_only_while_a_batch_is_unfinalized() {
 
 #[test]
 fn l3_proof_timeout_allows_for_bounded_cost_and_new_rounds_do_not_extend_it() {
-    for (cost, expected_ms) in [(0, 1020), (2500, 1520), (80_000, 2020)] {
+    for (cost, expected_ms) in [(0, 1020), (2500, 1140), (80_000, 1770)] {
         let mut fixture = Fixture::create_idle();
         fixture.observation.ordered_height = Height(1);
         fixture.monitor.append_batch(fixture.now, Height(1), cost);
         let complaint = fixture.wait_for_complaint(Fixture::certify_round);
         assert_eq!(complaint, Some((expected_ms, ProofTimeout)));
     }
+}
+
+#[test]
+fn l3_proof_timeout_allows_neither_for_other_batches_nor_for_a_slow_quorum() {
+    let mut fixture = Fixture::create_idle();
+    fixture.wait_for_complaint(|fixture| fixture.run_pipeline(100, 16_000, (0, 0)));
+    let height = fixture.observation.finalized_height;
+    fixture.monitor.append_batch(fixture.now, height + 1, 0);
+    fixture.monitor.append_batch(fixture.now, height + 2, 16_000);
+    (fixture.observation.ordered_height, fixture.observation.quorum_delay_ms) = (height + 2, 1000);
+    assert_eq!(fixture.wait_for_complaint(Fixture::certify_round), Some((1020, ProofTimeout)));
+}
+
+#[test]
+fn l3_unfinalized_batches_extend_no_timeout_of_a_certificate() {
+    let mut fixture = Fixture::create_idle();
+    (1..=8).for_each(|height| fixture.monitor.append_batch(fixture.now, Height(height), 16_000));
+    fixture.observation.proved_height = Height(8);
+    let complaint = fixture.wait_for_complaint(Fixture::receive_message);
+    assert_eq!(complaint, Some((1020, FinalityTimeout)));
 }
 
 #[test]
@@ -276,7 +296,7 @@ fn l4_leader_cannot_raise_the_load_with_fewer_and_larger_batches() {
 #[test]
 fn l4_rare_large_batches_excuse_only_their_load() {
     let complaint = Fixture::create_idle()
-        .wait_for_complaint(|fixture| fixture.run_pipeline(500, 10_000, (1900, 1900)));
+        .wait_for_complaint(|fixture| fixture.run_pipeline(500, 10_000, (1400, 1900)));
     assert_eq!(complaint.map(|(_, reason)| reason), Some(SlowFinality));
 }
 
@@ -305,7 +325,7 @@ fn l4_complaint_lapses_soon_after_a_long_slow_period() {
 
 #[test]
 fn l3_batch_may_wait_for_earlier_ones_only_until_the_finality_timeout() {
-    for (cost, expected_ms) in [(0, 2260), (1000, 2460), (80_000, 4260)] {
+    for (cost, expected_ms) in [(0, 2260), (1000, 2300), (80_000, 3260)] {
         let (mut fixture, mut step) = (Fixture::create_idle(), 0);
         fixture.observation.ordered_height = Height(20);
         (1..=20).for_each(|height| fixture.monitor.append_batch(fixture.now, Height(height), cost));
@@ -333,7 +353,7 @@ fn l3_reverted_batch_is_not_pending_and_a_new_leader_gets_a_whole_timeout_for_an
 
 #[test]
 fn r3_clock_stops_in_a_stall_only_if_a_batch_is_proposed() {
-    for (ordered_height, expected_ms) in [(1, 260), (0, 1220)] {
+    for (ordered_height, expected_ms) in [(1, 260), (0, 1020)] {
         let mut fixture = Fixture::create_idle();
         let start_ms = fixture.read_clock_ms();
         fixture.monitor.append_batch(fixture.now, Height(1), 1000);
@@ -351,7 +371,7 @@ fn r3_leader_with_rare_batches_cannot_stop_the_clock_for_more_than_half_of_the_t
     let start_ms = fixture.read_clock_ms();
     for _ in 0..6 {
         let complaint =
-            fixture.wait_for_complaint(|fixture| fixture.run_pipeline(1000, 10_000, (2000, 2000)));
+            fixture.wait_for_complaint(|fixture| fixture.run_pipeline(1000, 10_000, (1400, 2000)));
         assert_eq!(complaint, None);
     }
     assert!((28_000..30_000).contains(&(fixture.read_clock_ms() - start_ms)));

@@ -1,6 +1,6 @@
 use std::ops::Range;
 
-use silverbrook_types::AvailablePeers;
+use silverbrook_types::{AvailablePeers, SignerSet};
 
 use super::*;
 use crate::leader::prover_scheduler::{ProverScheduler, SchedulerLimits};
@@ -80,6 +80,7 @@ impl Fixture {
 fn create_limits(peers: &AvailablePeers) -> SchedulerLimits<'_> {
     SchedulerLimits {
         peers,
+        voters: None,
         batch_latency_ms: 1000,
         waste_interval_ms: 0,
         has_backlog: false,
@@ -95,6 +96,19 @@ fn v2_first_choice_has_the_most_threads_unless_it_is_cold_or_unusable() {
         .scheduler
         .set_profile(ValidatorIndex(3), Profile { is_prover_warm: false, ..create_profile(8) });
     assert_eq!(fixture.assign_provers(0, 1), [1]);
+}
+
+#[test]
+fn v3_new_leader_assigns_only_provers_that_have_signed_its_certificate() {
+    let voters: SignerSet = (12..16).map(ValidatorIndex).collect();
+    for seed in 0..10 {
+        let Fixture { mut scheduler, peers } = Fixture::new(&[8; 16], seed);
+        scheduler.inherit_trust(create_time(0), ValidatorIndex(0));
+        let limits = SchedulerLimits { voters: Some(&voters), ..create_limits(&peers) };
+        let unproved = [(create_batch_ref(1), WORK_MS)];
+        let (provers, _) = scheduler.assign_provers(create_time(0), limits, &unproved).remove(0);
+        assert!(provers.iter().all(|&prover| voters.contains(prover)), "{provers:?}");
+    }
 }
 
 #[test]
