@@ -43,7 +43,7 @@ impl SizeClass {
     /// [`Self::select`], given the two addresses of each operation.
     pub fn select_for_addresses(addresses: impl ExactSizeIterator<Item = [u32; 2]>) -> Self {
         let operation_count = addresses.len();
-        BatchSize::new(addresses.enumerate()).select_class(operation_count)
+        BatchSize::new(operation_count, addresses.enumerate()).select_class(operation_count)
     }
 
     /// [`Self::select`] before the outcomes are known. Without opens the two are equal. With opens
@@ -55,13 +55,18 @@ impl SizeClass {
     /// Returns how many of a backlog's `operations` a leader should put in one batch, so that little
     /// of its proof is padding. `account_count` is as for [`Self::estimate`].
     pub fn choose_batch_length(operations: &[MemberOperation], account_count: u32) -> usize {
+        Self::LARGEST_CHOSEN.choose_fitting_length(operations, account_count)
+    }
+
+    /// [`Self::choose_batch_length`] for a batch of at most this class.
+    pub fn choose_fitting_length(self, operations: &[MemberOperation], account_count: u32) -> usize {
+        let operations = &operations[..operations.len().min(self.max_operations())];
         let size = BatchSize::estimate(operations, account_count);
+        let operations = &operations[..size.count_fitting_operations(self, operations)];
         let class = size.select_class(operations.len());
         let Some(smaller) = class.0.checked_sub(1).map(Self) else { return operations.len() };
         let length = size.count_fitting_operations(smaller, operations);
-        let should_cut =
-            class > Self::LARGEST_CHOSEN || 100 * length >= MIN_CUT_PERCENT * operations.len();
-        if should_cut { length } else { operations.len() }
+        if 100 * length >= MIN_CUT_PERCENT * operations.len() { length } else { operations.len() }
     }
 
     /// Returns the length of the longest prefix of `operations` that this class holds and that
@@ -105,24 +110,37 @@ impl SizeClass {
 
 /// The rows that each prefix of a batch needs.
 struct BatchSize {
-    /// Each accessed leaf's index with the index of the first operation that accesses it, sorted.
-    leaves: Vec<(u32, u32)>,
+    /// Entry `i` is the number of state tree nodes that the first `i` operations hash.
+    node_counts: Vec<u32>,
 }
 
 impl BatchSize {
-    /// `results` has the index of an operation with the addresses of each outcome that it may have.
-    fn new(results: impl Iterator<Item = (usize, [u32; 2])>) -> Self {
-        // One integer per access sorts about twice as fast as a pair.
-        let mut accesses = Vec::with_capacity(2 * results.size_hint().0);
+    /// `results` has the index of an operation, below `operation_count`, with the addresses of each
+    /// outcome that it may have.
+    fn new(operation_count: usize, results: impl Iterator<Item = (usize, [u32; 2])>) -> Self {
+        let mut leaves = Vec::with_capacity(2 * operation_count + 1);
         for (index, addresses) in results {
-            accesses.extend(addresses.map(|address| {
-                u64::from(address / SLOTS_PER_LEAF as u32) << u32::BITS | index as u64
-            }));
+            leaves.extend(addresses.map(|address| (address / SLOTS_PER_LEAF as u32, index as u32 + 1)));
         }
-        accesses.sort_unstable();
-        accesses.dedup_by_key(|access| *access >> u32::BITS);
-        let split_access = |&access: &u64| ((access >> u32::BITS) as u32, access as u32);
-        Self { leaves: accesses.iter().map(split_access).collect() }
+        radsort::sort_by_key(&mut leaves, |&(leaf_index, _)| leaf_index);
+        // Every batch hashes the ancestors of the account count node, which is right of all leaves.
+        leaves.push((COUNT_NODE_INDEX << COUNT_NODE_LEVEL, 0));
+        let mut node_counts = vec![0; operation_count + 1];
+        node_counts[0] = (STATE_ROOT_LEVEL - COUNT_NODE_LEVEL) as u32;
+
+        // A leaf's path ends where it meets that of the nearest leaf, on either side, of a prefix that
+        // is no longer. The stack holds the leaves whose right neighbour of that kind is not yet known.
+        let mut stack: Vec<(u32, u32)> = Vec::new();
+        for accesses in leaves.chunk_by(|left, right| left.0 == right.0) {
+            let (right_index, right_length) = accesses.iter().copied().fold(accesses[0], Ord::min);
+            while let Some((index, length)) = stack.pop_if(|&mut (_, length)| length > right_length) {
+                let left_distance = stack.last().map_or(u32::MAX, |(left_index, _)| index ^ left_index);
+                node_counts[length as usize] += left_distance.min(index ^ right_index).ilog2();
+            }
+            stack.push((right_index, right_length));
+        }
+        (1..=operation_count).for_each(|length| node_counts[length] += node_counts[length - 1]);
+        Self { node_counts }
     }
 
     fn estimate(operations: &[MemberOperation], account_count: u32) -> Self {
@@ -136,7 +154,7 @@ impl BatchSize {
         let opened = (opens.zip(account_count..=u32::MAX)).map(|((index, operation), id)| {
             (index, get_addresses(operation, RowOutcome::Opened(AccountId(id))))
         });
-        Self::new(rejected.chain(opened))
+        Self::new(operations.len(), rejected.chain(opened))
     }
 
     fn select_class(&self, operation_count: usize) -> SizeClass {
@@ -158,17 +176,40 @@ impl BatchSize {
 
     /// Returns the tree rows of the first `operation_count` operations.
     fn count_tree_rows(&self, operation_count: usize) -> usize {
-        // Every batch hashes the ancestors of the account count node, which is right of all leaves.
-        let mut row_count = STATE_ROOT_LEVEL - COUNT_NODE_LEVEL;
-        let mut right_index = COUNT_NODE_INDEX << COUNT_NODE_LEVEL;
-        for &(index, first_operation) in self.leaves.iter().rev() {
-            if (first_operation as usize) < operation_count {
-                // A leaf's path ends where it meets the path of its right neighbour.
-                row_count += (index ^ right_index).ilog2() as usize;
-                right_index = index;
-            }
-        }
+        let row_count = self.node_counts[operation_count] as usize;
         let levels = 1..=OPERATION_TREE_DEPTH;
         row_count + levels.map(|level| count_level_nodes(operation_count, level)).sum::<usize>()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::HashSet;
+
+    use rand::rngs::StdRng;
+    use rand::{RngExt, SeedableRng};
+    use silverbrook_state::layout::EMPTY_ADDRESS;
+
+    use super::*;
+
+    #[test]
+    fn each_prefix_counts_the_distinct_ancestors_of_its_leaves() {
+        let mut rng = StdRng::seed_from_u64(0);
+        for address_limit in [3, 40, 5000, 30_000_000, EMPTY_ADDRESS + 2] {
+            let mut draw_addresses = || [(); 2].map(|()| rng.random_range(0..address_limit));
+            // An open has a second pair of addresses, which follows those of all operations.
+            let indices = (0..300).chain((0..300).step_by(7));
+            let results: Vec<_> = indices.map(|index| (index, draw_addresses())).collect();
+            let size = BatchSize::new(300, results.iter().copied());
+            let mut nodes = HashSet::from([(STATE_ROOT_LEVEL, 0), (STATE_ROOT_LEVEL - 1, 1)]);
+            for length in 0..=300 {
+                assert_eq!(size.node_counts[length] as usize, nodes.len(), "prefix of {length}");
+                for (_, addresses) in results.iter().filter(|(index, _)| *index == length) {
+                    for leaf_index in addresses.map(|address| address / SLOTS_PER_LEAF as u32) {
+                        nodes.extend((1..=STATE_ROOT_LEVEL).map(|level| (level, leaf_index >> level)));
+                    }
+                }
+            }
+        }
     }
 }
