@@ -59,7 +59,11 @@ impl SizeClass {
     }
 
     /// [`Self::choose_batch_length`] for a batch of at most this class.
-    pub fn choose_fitting_length(self, operations: &[MemberOperation], account_count: u32) -> usize {
+    pub fn choose_fitting_length(
+        self,
+        operations: &[MemberOperation],
+        account_count: u32,
+    ) -> usize {
         let operations = &operations[..operations.len().min(self.max_operations())];
         let size = BatchSize::estimate(operations, account_count);
         let operations = &operations[..size.count_fitting_operations(self, operations)];
@@ -120,7 +124,9 @@ impl BatchSize {
     fn new(operation_count: usize, results: impl Iterator<Item = (usize, [u32; 2])>) -> Self {
         let mut leaves = Vec::with_capacity(2 * operation_count + 1);
         for (index, addresses) in results {
-            leaves.extend(addresses.map(|address| (address / SLOTS_PER_LEAF as u32, index as u32 + 1)));
+            leaves.extend(
+                addresses.map(|address| (address / SLOTS_PER_LEAF as u32, index as u32 + 1)),
+            );
         }
         radsort::sort_by_key(&mut leaves, |&(leaf_index, _)| leaf_index);
         // Every batch hashes the ancestors of the account count node, which is right of all leaves.
@@ -133,8 +139,10 @@ impl BatchSize {
         let mut stack: Vec<(u32, u32)> = Vec::new();
         for accesses in leaves.chunk_by(|left, right| left.0 == right.0) {
             let (right_index, right_length) = accesses.iter().copied().fold(accesses[0], Ord::min);
-            while let Some((index, length)) = stack.pop_if(|&mut (_, length)| length > right_length) {
-                let left_distance = stack.last().map_or(u32::MAX, |(left_index, _)| index ^ left_index);
+            while let Some((index, length)) = stack.pop_if(|&mut (_, length)| length > right_length)
+            {
+                let left_distance =
+                    stack.last().map_or(u32::MAX, |(left_index, _)| index ^ left_index);
                 node_counts[length as usize] += left_distance.min(index ^ right_index).ilog2();
             }
             stack.push((right_index, right_length));
@@ -206,7 +214,9 @@ mod tests {
                 assert_eq!(size.node_counts[length] as usize, nodes.len(), "prefix of {length}");
                 for (_, addresses) in results.iter().filter(|(index, _)| *index == length) {
                     for leaf_index in addresses.map(|address| address / SLOTS_PER_LEAF as u32) {
-                        nodes.extend((1..=STATE_ROOT_LEVEL).map(|level| (level, leaf_index >> level)));
+                        nodes.extend(
+                            (1..=STATE_ROOT_LEVEL).map(|level| (level, leaf_index >> level)),
+                        );
                     }
                 }
             }

@@ -17,7 +17,7 @@ const PIPELINE = {
 };
 const STAGES = {
   submit_to_ordered: "Arrival to ordered", proposed_to_ordered: "Proposed to ordered",
-  execution_ahead: "Execution at proposal", execution: "Execution at task",
+  execution_ahead: "Execution at proposal", rehash_ahead: "Hashing between proofs", execution: "Execution at task",
   proving_queue: "Waiting for a prover", proving: "Proving", verification: "Verification",
   fsync: "Fsync", finality: "Proved to finalized", apply: "Apply",
 };

@@ -66,8 +66,7 @@ impl ProofSystem for StarkProofSystem {
             SizeClass::ALL.into_iter().filter(|&class| self.get_cost(class).work_ms <= max_work_ms);
         let class = fitting.fold(SizeClass::ALL[1], SizeClass::max);
         let rows = prepend_salt_rows(&operations[..operations.len().min(class.max_operations())]);
-        class.choose_fitting_length(&rows, self.account_count)
-            .saturating_sub(BatchSalt::ROW_COUNT)
+        class.choose_fitting_length(&rows, self.account_count).saturating_sub(BatchSalt::ROW_COUNT)
     }
 }
 

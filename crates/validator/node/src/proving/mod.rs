@@ -78,7 +78,6 @@ struct Scheduler {
     running_count: usize,
     /// Returns the pool of a finished proof.
     finished: Sender<Arc<ThreadPool>>,
-    started_at: Instant,
     last_task_at: Instant,
     warm_up: WarmUp,
 }
@@ -110,7 +109,6 @@ impl ProverHandle {
             idle_pools: Vec::new(),
             running_count: 0,
             finished,
-            started_at: Instant::now(),
             last_task_at: Instant::now(),
             warm_up: warm_up.clone(),
         };
@@ -168,6 +166,9 @@ impl Scheduler {
             }
             has_more_work = self.execute_next_task()? || self.execute_next_batch()?;
             self.start_proofs()?;
+            if !has_more_work && self.running_count == 0 {
+                self.rehash_if_due();
+            }
             if self.last_task_at.elapsed() >= IDLE_TIMEOUT {
                 self.state_copy = None;
                 self.idle_pools.clear();
@@ -264,9 +265,18 @@ impl Scheduler {
     fn execute_next_batch(&mut self) -> Result<bool, NodeError> {
         let Some(StateCopy { speculation, pool }) = &mut self.state_copy else { return Ok(false) };
         let Some(batch) = self.chain.get(&speculation.get_next_height()) else { return Ok(false) };
-        let now_ms = self.started_at.elapsed().as_millis() as u64;
-        let execute = || pool.install(|| speculation.execute_ahead(now_ms, batch));
+        let execute = || pool.install(|| speculation.execute_ahead(batch));
         self.handles.metrics.measure_stage("execution_ahead", execute).map(|()| true)
+    }
+
+    /// Uses the time between two proofs, which would otherwise be lost to the leader's round trip.
+    fn rehash_if_due(&mut self) {
+        if let Some(StateCopy { speculation, pool }) = &mut self.state_copy
+            && speculation.is_rehash_due()
+        {
+            let rehash = || pool.install(|| speculation.rehash_tree());
+            self.handles.metrics.measure_stage("rehash_ahead", rehash);
+        }
     }
 
     /// Leaves a state copy whose base is at least `min_height`, or none.

@@ -1,13 +1,12 @@
 //! A copy of the accounts that runs ahead of finality, on whichever branch is being proved.
 //!
-//! At a low rate, every batch gets its witness on arrival, so that a task starts at once. At a high
-//! rate, most batches change only the values, and the tree is hashed once before the next witness.
+//! A small batch gets its witness on arrival, so that a task starts at once. A large one changes only
+//! the values. The tree is then hashed between two proofs, for several batches at once.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 
 use silverbrook_executor::{ExecutionError, Witness, execute_batch, execute_batch_lazily};
-use silverbrook_peers::TokenBucket;
 use silverbrook_replica::ProveTask;
 use silverbrook_state::{LazyState, State, Undo};
 use silverbrook_types::{
@@ -17,9 +16,11 @@ use silverbrook_types::{
 use crate::NodeError;
 use crate::read_store::{apply_finalized_batch, check_root};
 
-/// Operations a second that are hashed ahead of a task, which takes about 0.3 core. Above that rate,
-/// the tree is hashed once a second.
-const EAGER_OPERATIONS_PER_SECOND: u64 = 250_000;
+/// A batch of up to this many operations gets its witness on arrival.
+const MAX_EAGER_OPERATIONS: usize = 4096;
+/// An idle prover hashes the tree after this many operations. A task hashes the rest, which takes a few
+/// percent of a large proof's time.
+const MAX_UNHASHED_OPERATIONS: usize = 1 << 16;
 
 pub(super) struct Speculation {
     genesis_root: GenesisRoot,
@@ -28,9 +29,8 @@ pub(super) struct Speculation {
     base: FinalityHeader,
     /// One entry for each height after `base`.
     executed: VecDeque<ExecutedBatch>,
-    /// The operations executed since the last witness.
-    unhashed_count: u64,
-    eager_budget: TokenBucket,
+    /// The operations executed since the tree was last hashed.
+    unhashed_count: usize,
 }
 
 struct ExecutedBatch {
@@ -50,10 +50,6 @@ impl Speculation {
             base,
             executed: VecDeque::new(),
             unhashed_count: 0,
-            eager_budget: TokenBucket::new(
-                EAGER_OPERATIONS_PER_SECOND,
-                EAGER_OPERATIONS_PER_SECOND,
-            ),
         }
     }
 
@@ -93,10 +89,17 @@ impl Speculation {
 
     /// Executes `entry`, which must be for the next height. If it is on another branch,
     /// [`Self::compute_witness`] reverts what differs.
-    pub fn execute_ahead(&mut self, now_ms: u64, entry: &ChainBatch) -> Result<(), NodeError> {
-        let cost = self.unhashed_count + entry.batch.count_operations() as u64;
-        let is_eager = self.eager_budget.try_acquire(now_ms, cost.min(EAGER_OPERATIONS_PER_SECOND));
-        self.execute_next(entry, is_eager)
+    pub fn execute_ahead(&mut self, entry: &ChainBatch) -> Result<(), NodeError> {
+        self.execute_next(entry, entry.operation_count <= MAX_EAGER_OPERATIONS)
+    }
+
+    pub fn is_rehash_due(&self) -> bool {
+        self.unhashed_count >= MAX_UNHASHED_OPERATIONS
+    }
+
+    pub fn rehash_tree(&mut self) {
+        self.state.rehash();
+        self.unhashed_count = 0;
     }
 
     /// Moves the base to `finalized`, which must be the height after it. Its root is compared
@@ -135,7 +138,7 @@ impl Speculation {
                     .map_err(describe_error)?;
             (witness.outcomes.clone(), Some(Arc::new(witness)), undo)
         } else {
-            self.unhashed_count += input.operations.len() as u64;
+            self.unhashed_count += input.operations.len();
             let (outcomes, undo) =
                 execute_batch_lazily(&mut self.state, &input).map_err(describe_error)?;
             (outcomes, None, undo)
@@ -162,14 +165,16 @@ mod tests {
 
     use super::*;
 
-    /// A branch is the amounts that its batches move from account 0, which starts with 10.
+    /// A branch is the amounts that its batches move from account 0, which starts with 10. The
+    /// batch of an even amount is large: it repeats its transfer.
     type Branch<'a> = &'a [u8];
 
     fn create_entry(branch: Branch) -> Arc<ChainBatch> {
         let amount = Amount(branch[branch.len() - 1].into());
         let transfer = Transfer { to: AccountId(1), amount, ..Default::default() };
         let key = RequestKey { member: MemberIndex(0), id: RequestId::default() };
-        let request = Request::new(key, 0, vec![Operation::Transfer(transfer)]);
+        let operation_count = if amount.0.is_multiple_of(2) { MAX_EAGER_OPERATIONS + 1 } else { 1 };
+        let request = Request::new(key, 0, vec![Operation::Transfer(transfer); operation_count]);
         let requests = vec![SignedRequest { request, signature: Default::default() }];
         let parent = match &branch[..branch.len() - 1] {
             [] => BatchRef { height: Height(0), id: BatchId::default() },
@@ -251,18 +256,17 @@ mod tests {
     #[test]
     fn witness_is_right_after_any_change_of_branch() {
         let mut speculation = create_speculation();
-        speculation.execute_ahead(0, &create_entry(&[7])).unwrap();
+        speculation.execute_ahead(&create_entry(&[7])).unwrap();
         for branch in [&[1, 2, 8][..], &[1], &[1, 1, 8], &[2, 1, 8], &[1, 2, 8, 3]] {
             assert!(check_task(&mut speculation, branch));
         }
     }
 
     #[test]
-    fn batches_beyond_the_budget_are_hashed_only_for_a_task() {
-        let (mut speculation, branch) = (create_speculation(), [1, 2, 8, 3, 1]);
-        speculation.eager_budget.charge(0, EAGER_OPERATIONS_PER_SECOND - 1);
-        for (length, now_ms) in (1..).zip([0, 0, 0, 0, 1000]) {
-            speculation.execute_ahead(now_ms, &create_entry(&branch[..length])).unwrap();
+    fn large_batches_get_a_witness_only_for_a_task() {
+        let (mut speculation, branch) = (create_speculation(), [1, 2, 8, 4, 1]);
+        for length in 1..=branch.len() {
+            speculation.execute_ahead(&create_entry(&branch[..length])).unwrap();
         }
         let has_witness = speculation.executed.iter().map(|done| done.witness.is_some());
         assert_eq!(has_witness.collect::<Vec<_>>(), [true, false, false, false, true]);
@@ -273,6 +277,21 @@ mod tests {
         for task_branch in [&branch[..4], &branch[..3], &[1, 2, 5], &branch] {
             assert!(check_task(&mut speculation, task_branch));
         }
+    }
+
+    #[test]
+    fn rehash_is_due_after_many_large_batches_and_keeps_the_witnesses_right() {
+        let (mut speculation, branch) = (create_speculation(), [2; 17]);
+        for length in 1..=16 {
+            assert!(!speculation.is_rehash_due());
+            speculation.execute_ahead(&create_entry(&branch[..length])).unwrap();
+        }
+        assert!(speculation.is_rehash_due());
+        speculation.rehash_tree();
+        assert!(!speculation.is_rehash_due());
+        assert!(
+            check_task(&mut speculation, &branch) && check_task(&mut speculation, &branch[..3])
+        );
     }
 
     #[test]
