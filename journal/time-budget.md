@@ -141,3 +141,9 @@ With 33 faulty validators for 45 s, no honest leader was replaced:
 2. **Serial rounds.** Once a proof takes 40 ms, the median waits 36 ms for the QC, and the slowest 1% wait 165.
 3. **A member's own slow validator.** Its client could fetch the receipt from another validator without sending the request again.
 4. **Proofs on shared hosts.** With steal, a class 4 proof takes 86 to 142 ms even with AVX-512, and the leader then keeps that class. The cause of that choice was not traced.
+
+## The fourth question
+
+Pipelined rounds, merged forwards, receipts from a second validator and a new rule for small batches each gain in the simulator. Do they gain on unequal real hosts, alternately with 36d7dfb1, and
+which step is then the largest? Do colluding leaders now lose their terms in time? And what limits a control cycle, a burst and 300,000/s, which one machine lacks the cores for?
+A quarter of the bed answers these.

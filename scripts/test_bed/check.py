@@ -39,14 +39,16 @@ def check_outputs(directories: list[Path], checker: str) -> int:
         errors.append(f"no result of the hosts {sorted(missing)}")
     errors += find_validator_errors(validators)
     onsets_s = list_fault_onsets(options, results)
+    summary = summarize_validators(validators)
+    describe_leaders(summary.get("terms", []), options.hosts, results)
+    windows = list_windows(options, onsets_s, summary.get("terms", []))
     with tempfile.TemporaryDirectory() as scratch:
         replay = Replay(options, checker, Path(scratch))
-        report, replay_error = replay.check_run(directories, results, onsets_s)
+        report, replay_error = replay.check_run(directories, results, windows)
     errors += [replay_error] if replay_error else []
 
     benches = [result["bench"] for result in results if "bench" in result]
-    report |= {"verified": not replay_error} | summarize_validators(validators)
-    describe_leaders(report.get("terms", []), options.hosts, results)
+    report |= {"verified": not replay_error} | summary
     settled_s = max(COLD_START_S, min(onsets_s, default=0) + RECOVERY_S)
     report["stages"] = summarize_stages(results, replay.transfers, settled_s, options.duration)
     report["usage"] = summarize_usage(results)
@@ -75,9 +77,13 @@ def list_fault_onsets(options: Namespace, results: list[JsonObject]) -> list[flo
     return onsets_s
 
 
-def list_windows(options: Namespace, onsets_s: list[float]) -> list[str]:
+def list_windows(options: Namespace, onsets_s: list[float], terms: list[JsonObject]) -> list[str]:
     """The cold start, the time after recovery from each event, and each minute of a long run."""
     events_s = [min(onsets_s, default=None), options.restart_at]
+    if onsets_s and options.byzantine:
+        faulty_indices = [index for index, term in enumerate(terms[:-1]) if term.get("is_faulty")]
+        ends_s = [terms[index + 1]["second"] for index in faulty_indices]
+        events_s += [time_s for time_s in ends_s[-1:] if time_s > min(onsets_s)]
     starts_s = [round(time_s + RECOVERY_S, 1) for time_s in events_s if time_s is not None]
     windows = [
         (0, COLD_START_S),
@@ -120,7 +126,7 @@ class Replay:
         self.transfers: list[dict[str, str]] = []
 
     def check_run(
-        self, directories: list[Path], results: list[JsonObject], onsets_s: list[float]
+        self, directories: list[Path], results: list[JsonObject], windows: list[str]
     ) -> tuple[JsonObject, str | None]:
         """Returns the latency report, and an error unless all outcomes and balances agree."""
         options, scratch = self.options, self.scratch
@@ -137,7 +143,7 @@ class Replay:
             f"--latency-sample={scratch / 'sample'}",
             f"--expected-balances={balances}",
             *list_workload_options(options),
-            *list_windows(options, onsets_s),
+            *windows,
             # Colluders order invalid transfers of their own.
             *(["--allow-gaps"] if (options.byzantine or "").startswith("colluding:") else []),
             "--packed-receipts",

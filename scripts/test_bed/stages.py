@@ -63,7 +63,10 @@ class Trace:
                 "quorum_proved": self.get_quorum_time("proved", height),
                 "quorum_signed": self.get_quorum_time("signed", height),
                 "first_certificate": self.list_times("certified", height)[0][0],
-                "own_validator_finalized": self.times["finalized", height][member][0],
+                # Another validator may supply the receipt first.
+                "own_validator_finalized": min(
+                    self.times["finalized", height][member][0], receipt_ms
+                ),
                 "receipt": receipt_ms,
             }
         except (KeyError, IndexError):
