@@ -2,7 +2,7 @@
 //! peer. Downloads overlap, so a slow or lying peer costs one hedge delay and not a whole download.
 
 use std::collections::HashMap;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use silverbrook_state::State;
 use silverbrook_storage::{SNAPSHOT_CHUNK_ACCOUNTS, SNAPSHOT_CHUNK_GRANTS, SnapshotChunk};
@@ -17,6 +17,9 @@ use super::protocol::{Offer, Request, Response, SyncError};
 const MIN_CHUNKS_PER_TIMEOUT: u32 = 6;
 /// The download from the next peer starts after this fraction of `timeout`.
 const HEDGES_PER_TIMEOUT: u32 = 2;
+/// Each this many accounts in the running downloads add that delay once more. A large snapshot takes
+/// many delays, and would otherwise be downloaded from every peer at once.
+const ACCOUNTS_PER_HEDGE_DELAY: usize = 1 << 22;
 
 struct Download {
     header: FinalityHeader,
@@ -46,11 +49,13 @@ impl Client<'_> {
             headers.partition(|(_, header)| header.height > own_height);
         let mut candidates = newer.into_iter().peekable();
         let mut downloads: HashMap<ValidatorIndex, Download> = HashMap::new();
-        let mut hedge_at = Instant::now();
+        let mut last_start_at = Instant::now();
         loop {
             let now = Instant::now();
+            let account_count = downloads.values().map(|download| download.accounts.len()).sum();
+            let hedge_delay = compute_hedge_delay(self.timeout, account_count);
             if let Some((peer, header)) =
-                candidates.next_if(|_| downloads.is_empty() || hedge_at <= now)
+                candidates.next_if(|_| downloads.is_empty() || last_start_at + hedge_delay <= now)
             {
                 let download = Download {
                     header,
@@ -61,11 +66,11 @@ impl Client<'_> {
                 };
                 self.transport.send_request(peer, download.get_request());
                 downloads.insert(peer, download);
-                hedge_at = now + self.timeout / HEDGES_PER_TIMEOUT;
+                last_start_at = now;
             }
             let deadlines = downloads.iter().map(|(&peer, download)| (download.deadline, peer));
             let Some((deadline, due_peer)) = deadlines.min() else { break };
-            let wake_at = candidates.peek().map_or(deadline, |_| deadline.min(hedge_at));
+            let wake_at = candidates.peek().map_or(deadline, |_| deadline.min(last_start_at + hedge_delay));
             let (peer, chunk) = match self.receive_until(wake_at)? {
                 Some((peer, response)) => {
                     let expected = downloads.get(&peer).map(Download::get_request);
@@ -108,6 +113,11 @@ impl Client<'_> {
     }
 }
 
+/// The time between the starts of two downloads, while the running ones hold `account_count` accounts.
+fn compute_hedge_delay(timeout: Duration, account_count: usize) -> Duration {
+    timeout / HEDGES_PER_TIMEOUT * (1 + account_count / ACCOUNTS_PER_HEDGE_DELAY) as u32
+}
+
 impl Download {
     fn get_request(&self) -> Request {
         Request::Chunk { height: self.header.height, index: self.next_index }
@@ -148,6 +158,27 @@ impl Download {
                 Progress::Complete(state.into(), grants)
             }
             _ => Progress::Failed,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn snapshot_of_30_million_accounts_is_downloaded_from_at_most_three_timely_peers() {
+        // One chunk per round trip, at the serving budget and across the widest link.
+        for chunk_ms in [41, 65] {
+            let mut start_times_ms = vec![0];
+            for now_ms in 0..30_000_000 / SNAPSHOT_CHUNK_ACCOUNTS * chunk_ms {
+                let chunk_count: usize = start_times_ms.iter().map(|ms| (now_ms - ms) / chunk_ms).sum();
+                let delay = compute_hedge_delay(Duration::from_secs(3), chunk_count * SNAPSHOT_CHUNK_ACCOUNTS);
+                if start_times_ms[start_times_ms.len() - 1] + delay.as_millis() as usize <= now_ms {
+                    start_times_ms.push(now_ms);
+                }
+            }
+            assert!((2..=3).contains(&start_times_ms.len()), "{chunk_ms} ms: {start_times_ms:?}");
         }
     }
 }
