@@ -70,7 +70,8 @@ impl Client<'_> {
             }
             let deadlines = downloads.iter().map(|(&peer, download)| (download.deadline, peer));
             let Some((deadline, due_peer)) = deadlines.min() else { break };
-            let wake_at = candidates.peek().map_or(deadline, |_| deadline.min(last_start_at + hedge_delay));
+            let wake_at =
+                candidates.peek().map_or(deadline, |_| deadline.min(last_start_at + hedge_delay));
             let (peer, chunk) = match self.receive_until(wake_at)? {
                 Some((peer, response)) => {
                     let expected = downloads.get(&peer).map(Download::get_request);
@@ -172,8 +173,12 @@ mod tests {
         for chunk_ms in [41, 65] {
             let mut start_times_ms = vec![0];
             for now_ms in 0..30_000_000 / SNAPSHOT_CHUNK_ACCOUNTS * chunk_ms {
-                let chunk_count: usize = start_times_ms.iter().map(|ms| (now_ms - ms) / chunk_ms).sum();
-                let delay = compute_hedge_delay(Duration::from_secs(3), chunk_count * SNAPSHOT_CHUNK_ACCOUNTS);
+                let chunk_count: usize =
+                    start_times_ms.iter().map(|ms| (now_ms - ms) / chunk_ms).sum();
+                let delay = compute_hedge_delay(
+                    Duration::from_secs(3),
+                    chunk_count * SNAPSHOT_CHUNK_ACCOUNTS,
+                );
                 if start_times_ms[start_times_ms.len() - 1] + delay.as_millis() as usize <= now_ms {
                     start_times_ms.push(now_ms);
                 }
