@@ -42,6 +42,11 @@ impl Deadlines {
         self.timeout_ms + self.load_ms
     }
 
+    /// Rule R6: for how long a request that went to collectors may be in no batch.
+    pub fn get_merge_timeout_ms(&self) -> u64 {
+        self.get_report_interval_ms(0) / 2
+    }
+
     /// The cost that one report holds.
     pub fn get_quantum(&self) -> usize {
         ((self.fair_share * self.timeout_ms / 2000) as usize).clamp(1, MAX_QUANTUM)

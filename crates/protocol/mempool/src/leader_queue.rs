@@ -9,19 +9,27 @@ use silverbrook_types::{
     Verified,
 };
 
+use crate::copy_filter::CopyFilter;
 use crate::fair_queue::{FairQueue, Position};
 use crate::history::ID_RETENTION_MS;
+use crate::merger::create_merge_budget;
 use crate::send_window::{MAX_WINDOW_COST, get_guest_rate};
-use crate::{ReportId, RequestHistory, compute_cost};
+use crate::{ReportId, RequestHistory, compute_cost, sum_costs};
 
 /// Both windows of an honest validator, each with a last request that exceeds it.
 const MAX_COST_PER_SENDER: usize = 2 * MAX_WINDOW_COST + MAX_BATCH_OPERATIONS;
+/// A merged message counts for at least this cost.
+const MIN_MERGED_CHARGE: usize = 512;
 const MAX_CONCURRENT_CHECKS: usize = 3;
 /// About 5 ms of work.
 const REQUESTS_PER_CHECK: usize = 256;
 
 pub struct LeaderQueue {
-    senders: Vec<Sender>,
+    /// By validator: the account of its own forwards, and that of the requests that it merges for
+    /// others. The second is never charged to it, so its part cannot have it paused.
+    senders: Vec<[Sender; 2]>,
+    merge_budgets: Vec<TokenBucket>,
+    copies: CopyFilter,
     /// Until its signature is checked, a request's member is only a claim.
     unchecked: FairQueue<Flow, Delivery<SignedRequest>>,
     unchecked_count: usize,
@@ -39,11 +47,19 @@ pub struct LeaderQueue {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Delivery<T> {
     pub sender: ValidatorIndex,
-    /// Present if the leader has pulled the request as part of this report. `sender` has then not
-    /// checked it.
-    pub report: Option<ReportId>,
+    pub source: Source,
     pub cost: usize,
     pub request: T,
+}
+
+/// How a request has come from its sender.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Source {
+    Forward,
+    /// The sender is a collector, and has checked it (rule R6).
+    Merge,
+    /// The leader has pulled it as part of this report. The sender has not checked it.
+    Report(ReportId),
 }
 
 /// A request for the next batch.
@@ -71,8 +87,17 @@ struct Sender {
 
 impl<T> Delivery<T> {
     pub fn map<U>(self, convert: impl FnOnce(T) -> U) -> Delivery<U> {
-        let Self { sender, report, cost, request } = self;
-        Delivery { sender, report, cost, request: convert(request) }
+        let Self { sender, source, cost, request } = self;
+        Delivery { sender, source, cost, request: convert(request) }
+    }
+
+    pub fn is_reported(&self) -> bool {
+        matches!(self.source, Source::Report(_))
+    }
+
+    /// A report is a flow of its own, and any other request belongs to `flow`.
+    fn select_flow(&self, flow: Flow) -> Flow {
+        if let Source::Report(id) = self.source { Flow::Report(id) } else { flow }
     }
 }
 
@@ -87,11 +112,11 @@ impl LeaderQueue {
     pub fn new(committee: &Committee) -> Self {
         let discard_budget =
             TokenBucket::new(2 * get_guest_rate(committee.size()), MAX_COST_PER_SENDER as u64);
+        let sender = Sender { queued_cost: 0, is_faulty: false, discard_budget };
         Self {
-            senders: vec![
-                Sender { queued_cost: 0, is_faulty: false, discard_budget };
-                committee.index_count()
-            ],
+            senders: vec![[sender.clone(), sender]; committee.index_count()],
+            merge_budgets: vec![create_merge_budget(2); committee.index_count()],
+            copies: CopyFilter::default(),
             unchecked: FairQueue::default(),
             unchecked_count: 0,
             check_count: 0,
@@ -135,28 +160,35 @@ impl LeaderQueue {
         history: &RequestHistory,
         is_established: bool,
     ) -> bool {
-        for request in requests {
-            let Some(state) = self.senders.get_mut(sender.as_usize()) else { return false };
-            let cost = compute_cost(&request.request);
-            let charged_cost = if report.is_some() { 0 } else { cost };
-            if state.queued_cost + charged_cost > MAX_COST_PER_SENDER {
-                return false;
-            }
-            state.is_faulty &= state.queued_cost > 0;
-            state.queued_cost += charged_cost;
-            let delivery = Delivery { sender, report, cost, request };
-            if let Some(delivery) = self.filter_delivery(now, delivery, history, is_established) {
-                self.unchecked_count += 1;
-                self.unchecked.push(
-                    report.map_or(Flow::Sender(sender), Flow::Report),
-                    cost,
-                    delivery,
-                );
-            }
+        let source = report.map_or(Source::Forward, Source::Report);
+        self.insert_requests(now, (sender, source), requests, history, is_established)
+            && (self.senders.get(sender.as_usize()))
+                .is_some_and(|[state, _]| state.discard_budget.has_tokens(now.monotonic_ms))
+    }
+
+    /// Returns false if `collector` has exceeded what rule R6 lets it merge. Requests that this validator
+    /// cannot take are dropped, and their validators forward them again.
+    pub fn handle_merged(
+        &mut self,
+        now: Time,
+        collector: ValidatorIndex,
+        mut requests: Vec<SignedRequest>,
+        history: &RequestHistory,
+        is_established: bool,
+    ) -> bool {
+        let (index, cost) = (collector.as_usize(), sum_costs(&requests));
+        // This also bounds the rate of messages.
+        let charge = cost.max(MIN_MERGED_CHARGE) as u64;
+        let budget = self.merge_budgets.get_mut(index);
+        let is_expected = budget.is_some_and(|budget| budget.try_acquire(now.monotonic_ms, charge));
+        if is_expected
+            && is_established
+            && self.senders[index][1].queued_cost + cost <= MAX_COST_PER_SENDER
+        {
+            requests.retain(|signed| self.copies.insert_request(now, signed));
+            self.insert_requests(now, (collector, Source::Merge), requests, history, true);
         }
-        self.senders
-            .get(sender.as_usize())
-            .is_some_and(|state| state.discard_budget.has_tokens(now.monotonic_ms))
+        is_expected
     }
 
     /// The requests whose signatures are to be checked next. Answer with [`Self::finish_check`].
@@ -202,9 +234,8 @@ impl LeaderQueue {
             if let Some(sender) = self.find_forwarder(&delivery) {
                 sender.is_faulty |= delivery.request.is_none();
             }
-            let is_new = |signed: &Verified<SignedRequest>| {
-                delivery.report.is_some() || !self.is_held(signed)
-            };
+            let is_reported = delivery.is_reported();
+            let is_new = |signed: &Verified<SignedRequest>| is_reported || !self.is_held(signed);
             let Some(signed) = delivery.request.take().filter(is_new) else {
                 self.release_delivery(now, &delivery, false);
                 continue;
@@ -279,6 +310,34 @@ impl LeaderQueue {
         positions.into_iter().for_each(|position| self.remove_pending(now, position, false));
     }
 
+    /// Returns false, and drops the remaining requests, once the sender's account is full.
+    fn insert_requests(
+        &mut self,
+        now: Time,
+        (sender, source): (ValidatorIndex, Source),
+        requests: Vec<SignedRequest>,
+        history: &RequestHistory,
+        is_established: bool,
+    ) -> bool {
+        for request in requests {
+            let cost = compute_cost(&request.request);
+            let delivery = Delivery { sender, source, cost, request };
+            match self.find_forwarder(&delivery) {
+                Some(state) if state.queued_cost + cost <= MAX_COST_PER_SENDER => {
+                    state.is_faulty &= state.queued_cost > 0;
+                    state.queued_cost += cost;
+                }
+                None if delivery.is_reported() => {}
+                _ => return false,
+            }
+            if let Some(delivery) = self.filter_delivery(now, delivery, history, is_established) {
+                self.unchecked_count += 1;
+                self.unchecked.push(delivery.select_flow(Flow::Sender(sender)), cost, delivery);
+            }
+        }
+        true
+    }
+
     /// Returns `delivery` if it needs a signature check. Otherwise it is discarded, or queued for a batch.
     fn filter_delivery(
         &mut self,
@@ -291,7 +350,7 @@ impl LeaderQueue {
         if request.check_expiry(now.unix_ms).is_err()
             || history.is_ordered(request.key)
                 && (is_established || history.is_finalized(request.key))
-            || delivery.report.is_none() && is_held
+            || !delivery.is_reported() && is_held
         {
             self.release_delivery(now, &delivery, false);
         } else if is_held {
@@ -311,14 +370,14 @@ impl LeaderQueue {
     }
 
     fn push_pending(&mut self, delivery: Delivery<SignedRequest>) {
-        let (key, report) = (delivery.request.request.key, delivery.report);
+        let (key, is_reported) = (delivery.request.request.key, delivery.is_reported());
         self.operation_count += delivery.request.request.operations.len();
         let position = self.pending.push(
-            report.map_or(Flow::Member(key.member), Flow::Report),
+            delivery.select_flow(Flow::Member(key.member)),
             delivery.cost,
             delivery,
         );
-        if report.is_none() {
+        if !is_reported {
             self.pending_keys.insert(key, position);
         }
     }
@@ -335,7 +394,12 @@ impl LeaderQueue {
 
     /// The sender that answers for `delivery`. A pulled report has none.
     fn find_forwarder<T>(&mut self, delivery: &Delivery<T>) -> Option<&mut Sender> {
-        self.senders.get_mut(delivery.sender.as_usize()).filter(|_| delivery.report.is_none())
+        let [own, merged] = self.senders.get_mut(delivery.sender.as_usize())?;
+        match delivery.source {
+            Source::Forward => Some(own),
+            Source::Merge => Some(merged),
+            Source::Report(_) => None,
+        }
     }
 
     fn release_delivery<T>(&mut self, now: Time, delivery: &Delivery<T>, is_ordered: bool) {

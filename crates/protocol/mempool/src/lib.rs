@@ -1,4 +1,4 @@
-//! Requests on their way from a client into a batch (rules R1 to R5), without I/O.
+//! Requests on their way from a client into a batch (rules R1 to R6), without I/O.
 //!
 //! | Part | Runs on | Holds |
 //! | --- | --- | --- |
@@ -6,6 +6,7 @@
 //! | [`GrantHistory`] | Every validator | The grant table after each batch |
 //! | [`Forwarder`] | The validator that a client calls | Its clients' requests, until they are finalized or expire |
 //! | [`Reporter`] | The same | Which of them the leader has passed over |
+//! | [`Merger`] | A collector | The small forwards of its part, for a few milliseconds |
 //! | [`WatchList`] | Every validator | The requests that peers have reported as overdue |
 //! | [`LeaderQueue`], [`ReportFetcher`] | The leader | A bounded amount per validator, in fair order |
 //!
@@ -14,6 +15,7 @@
 
 #![deny(clippy::unwrap_used, clippy::expect_used, clippy::panic)]
 
+mod copy_filter;
 mod deadlines;
 mod decaying_sum;
 mod fair_queue;
@@ -23,6 +25,8 @@ mod history;
 mod key_window;
 mod leader_clock;
 mod leader_queue;
+mod merge_route;
+mod merger;
 mod ordered;
 mod report;
 mod report_fetcher;
@@ -40,7 +44,8 @@ pub use grant_history::GrantHistory;
 pub use history::RequestHistory;
 pub use key_window::{KeyError, KeySelection, KeyWindow};
 pub use leader_clock::LeaderClock;
-pub use leader_queue::{Delivery, LeaderQueue, Selected};
+pub use leader_queue::{Delivery, LeaderQueue, Selected, Source};
+pub use merger::Merger;
 pub use ordered::OrderedRequests;
 pub use report::ReportId;
 pub use report_fetcher::ReportFetcher;

@@ -39,6 +39,8 @@ pub struct HeldRequest<'a> {
     pub backlog_cost: usize,
     /// The arrival, on the leader's clock.
     pub clock_ms: u64,
+    /// The time that collectors may have cost it. It is reported regardless, but shows no unfair leader.
+    pub merge_delay_ms: u64,
     pub is_ordered: bool,
 }
 
@@ -114,7 +116,9 @@ impl Reporter {
             let rate = self.member_rates.get(&request.key.member);
             let is_served =
                 || rate.is_some_and(|rate| 2 * rate.get_sum(time) as u64 >= deadlines.fair_share);
-            (!is_busy || is_overdue(&held, held.backlog_cost) && !is_served())
+            let held = HeldRequest { clock_ms: held.clock_ms + held.merge_delay_ms, ..held };
+            is_overdue(&held, 0)
+                && (!is_busy || is_overdue(&held, held.backlog_cost) && !is_served())
                 && history.is_outstanding(now, request)
         };
         if passed_over.clone().any(is_unfair) {

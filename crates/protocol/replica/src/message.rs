@@ -42,6 +42,10 @@ pub enum Message {
     Proof(Arc<SignedProof>),
     /// Requests for the leader.
     Forward(#[borsh(deserialize_with = "deserialize_requests")] Vec<SignedRequest>),
+    /// Requests for the leader, which a collector of the sender's part is to merge with others.
+    PartForward(#[borsh(deserialize_with = "deserialize_requests")] Vec<SignedRequest>),
+    /// Those of a whole part, from its collector.
+    MergedForward(#[borsh(deserialize_with = "deserialize_requests")] Vec<SignedRequest>),
     /// Requests that are overdue at the sender. Each receiver watches them.
     Report(#[borsh(deserialize_with = "deserialize_requests")] Vec<SignedRequest>),
     /// Reports that the sender watches, and that the leader may lack.
@@ -146,6 +150,8 @@ impl Message {
                 | Self::Batches(_)
                 | Self::Proof(_)
                 | Self::Forward(_)
+                | Self::PartForward(_)
+                | Self::MergedForward(_)
                 | Self::Change(_)
                 | Self::Report(_)
                 | Self::WatchedReport { .. }
@@ -163,6 +169,9 @@ impl Message {
             | Self::VoteSums(_)
             | Self::FinalityVote(_)
             | Self::FinalityCertificate(_) => (FREQUENT_BYTES, true),
+            Self::PartForward(_) | Self::MergedForward(_) => {
+                (borsh::object_length(self).unwrap_or(0), true)
+            }
             _ => (borsh::object_length(self).unwrap_or(0), false),
         }
     }
@@ -179,7 +188,7 @@ impl Message {
 
     /// Whether a rule limits the requests or ids in the message, but not the number of such messages.
     pub(crate) fn is_request_traffic(&self) -> bool {
-        matches!(self, Self::Forward(_) | Self::Report(_) | Self::Notice(_))
+        matches!(self, Self::Forward(_) | Self::PartForward(_) | Self::Report(_) | Self::Notice(_))
     }
 
     pub fn is_vote(&self) -> bool {
@@ -218,6 +227,8 @@ impl Message {
             Self::Completion(_) => "completion",
             Self::LossReport => "loss_report",
             Self::Forward(_) => "forward",
+            Self::PartForward(_) => "part_forward",
+            Self::MergedForward(_) => "merged_forward",
             Self::Report(_) => "overdue",
             Self::Notice(_) => "notice",
             Self::Collectors(_) => "collectors",

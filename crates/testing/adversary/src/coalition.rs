@@ -109,6 +109,8 @@ define_parameters! {
     sends_invalid_sums: [1],
     /// Under an honest leader they do not vote, and a collector among them sends its sums and certificates this late.
     sum_delay_ms: [100, 200, 300],
+    /// A collector among them sends an honest leader the requests of its part this late.
+    merge_delay_ms: [100, 200, 400, 60_000],
     /// A collector among them repeats an old QC to an honest leader with each sum, as if it had formed one.
     repeats_certificates: [1],
     /// As a leader, it names one honest collector for all validators, and its successor in all other parts.

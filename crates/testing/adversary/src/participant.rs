@@ -76,7 +76,10 @@ impl Participant {
             return self.replica.handle_message(now, from, message);
         };
         attacker.collect_vote(from, &message);
-        if let Message::Forward(requests) = &mut message {
+        if let Message::Forward(requests)
+        | Message::PartForward(requests)
+        | Message::MergedForward(requests) = &mut message
+        {
             requests.retain(|signed| strategy.admits_request(signed));
         }
         if let Some(message) = strategy.filter_message(attacker, from, message) {

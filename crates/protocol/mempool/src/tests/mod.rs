@@ -5,6 +5,7 @@ mod fairness;
 mod forwarder;
 mod history;
 mod leader_queue;
+mod merging;
 mod reporter;
 mod reports;
 

@@ -10,6 +10,8 @@ pub const MAX_PART_COUNT: usize = 24;
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct CollectorPlan {
     pub parts: Vec<Part>,
+    /// The collectors that also merge the forwards of their part (rule R6).
+    pub mergers: SignerSet,
 }
 
 /// Validators that are near each other.

@@ -83,6 +83,23 @@ impl VoteRouter {
         is_unserved
     }
 
+    /// One may occur several times.
+    pub fn iterate_recent_collectors(&self) -> impl Iterator<Item = ValidatorIndex> {
+        self.plans.iter().flat_map(CollectorPlan::iterate_collectors)
+    }
+
+    /// Rule R6: the collectors that take this validator's forwards, and the size of their part.
+    pub fn find_mergers(
+        &self,
+        is_usable: impl Fn(ValidatorIndex) -> bool,
+    ) -> Option<(Vec<ValidatorIndex>, usize)> {
+        let plan = self.plans.front().filter(|_| self.own_index != self.leader)?;
+        let part = plan.find_part(self.own_index)?;
+        let is_merger = |&index: &_| plan.mergers.contains(index) && is_usable(index);
+        let mergers = Vec::from_iter(part.collectors.iter().copied().filter(is_merger));
+        (!mergers.is_empty()).then(|| (mergers, part.members.count_signers()))
+    }
+
     /// The validators whose votes this one sums.
     pub fn find_summed_members(&self) -> Option<&SignerSet> {
         self.find_summed_part(self.own_index).map(|part| &part.members)

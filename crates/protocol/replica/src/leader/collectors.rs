@@ -212,7 +212,9 @@ impl CollectorSelector {
             false => self.plan.parts.iter().map(|part| part.members.clone()).collect(),
         };
         let create_part = |members| self.create_part(members, &describe_candidate, rng);
-        let plan = CollectorPlan { parts: division.into_iter().map(create_part).collect() };
+        let parts = Vec::from_iter(division.into_iter().map(create_part));
+        let mergers = parts.iter().flat_map(|part| self.list_mergers(part, &describe_candidate));
+        let plan = CollectorPlan { mergers: mergers.collect(), parts };
         self.records.retain(|&collector, _| plan.find_collected_part(collector).is_some());
         for part in &plan.parts {
             for &collector in &part.collectors {
@@ -269,6 +271,22 @@ impl CollectorSelector {
         });
         collectors.sort_unstable();
         Part { members, collectors }
+    }
+
+    /// Rule R6. Work moves only to a larger machine than the leader's, and only within a site.
+    fn list_mergers(
+        &self,
+        part: &Part,
+        describe_candidate: impl Fn(ValidatorIndex) -> Candidate,
+    ) -> Vec<ValidatorIndex> {
+        let is_merger = |&collector: &_| {
+            let Candidate { site, thread_count, .. } = describe_candidate(collector);
+            let members = part.members.iterate_signers();
+            let near_count = members.filter(|&it| describe_candidate(it).site == site).count();
+            thread_count > describe_candidate(self.own_index).thread_count
+                && 2 * near_count > part.members.count_signers()
+        };
+        part.collectors.iter().copied().filter(is_merger).collect()
     }
 
     /// Whether a collector has had time to get the votes of all of `part`.

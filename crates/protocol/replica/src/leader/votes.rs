@@ -44,7 +44,11 @@ impl LeaderState {
     pub fn review_collectors(&mut self, view: &View, outbox: &mut Outbox) {
         let describe_candidate = |index| Candidate {
             site: view.peers.get_site(index),
-            thread_count: view.peers.get_capacity_hint(index).min(MAX_CLAIMED_THREADS),
+            thread_count: match index == self.own_index {
+                true => view.context.prover_thread_count,
+                false => view.peers.get_capacity_hint(index),
+            }
+            .min(MAX_CLAIMED_THREADS),
             is_usable: view.peers.is_usable(index),
             is_slow: self.slow_voters.contains(index) || !view.peers.is_prompt(index),
         };

@@ -84,15 +84,13 @@ impl Replica {
     }
 
     pub(super) fn advance_requests(&mut self, now: Time) {
+        self.send_forwards(now);
         let (SharedState { context, history, deadlines, .. }, outbox) =
             (&self.shared, &mut self.outbox);
         let leader = self.shared.get_leader();
         let is_established = self.shared.consensus.is_established_leader();
         while let Some(group) = self.queue.start_check(now, history, is_established) {
             outbox.start_job(Task::Requests(group));
-        }
-        while let Some(requests) = self.forwarder.poll_forward(now) {
-            outbox.send(leader, Message::Forward(requests));
         }
         let held = self.forwarder.iterate_held();
         if let Some(requests) = self.reporter.poll_report(now, held, history, deadlines) {
@@ -105,9 +103,6 @@ impl Replica {
         }
         for (id, requests) in actions.expired {
             outbox.start_job(Task::Report { term: self.term.0, id, requests });
-        }
-        if let Some(next_ms) = self.forwarder.get_next_forward_ms(now) {
-            self.wake_after(now, next_ms.saturating_sub(now.monotonic_ms));
         }
     }
 }

@@ -77,7 +77,7 @@ fn create_router(own_index: u16) -> VoteRouter {
         collectors: vec![ValidatorIndex(first + 1), ValidatorIndex(first + 2)],
     });
     let mut router = VoteRouter::new(ValidatorIndex(own_index), LEADER);
-    router.set_plan(CollectorPlan { parts: parts.into() });
+    router.set_plan(CollectorPlan { parts: parts.into(), mergers: Default::default() });
     router
 }
 
@@ -220,8 +220,12 @@ fn f5_sum_of_an_earlier_collector_must_lie_within_one_current_part() {
         members: create_set(members),
         collectors: vec![ValidatorIndex(collector)],
     };
-    router.set_plan(CollectorPlan { parts: vec![create_part(0..8, 7)] });
-    router.set_plan(CollectorPlan { parts: vec![create_part(0..4, 1), create_part(4..8, 5)] });
+    router
+        .set_plan(CollectorPlan { parts: vec![create_part(0..8, 7)], mergers: Default::default() });
+    router.set_plan(CollectorPlan {
+        parts: vec![create_part(0..4, 1), create_part(4..8, 5)],
+        mergers: Default::default(),
+    });
     for (signers, expected) in [(4..8, true), (3..8, false), (0..4, false)] {
         let sum = VoteSum { signers: create_set(signers), ..certificate.clone() };
         let sums = VoteSums { ordering: Vec::new(), finality: vec![sum] };
@@ -236,9 +240,24 @@ fn f5_plan_names_each_member_and_each_collector_once() {
             members: create_set(members.clone()),
             collectors: collectors.iter().copied().map(ValidatorIndex).collect(),
         });
-        CollectorPlan { parts: parts.collect() }.is_well_formed(&create_committee(8))
+        CollectorPlan { parts: parts.collect(), mergers: Default::default() }
+            .is_well_formed(&create_committee(8))
     };
     assert!(is_well_formed(&[(0..4, &[1, 2]), (4..8, &[5])]));
     assert!(!is_well_formed(&[(0..5, &[1, 2]), (4..8, &[5])]));
     assert!(!is_well_formed(&[(0..4, &[1, 1]), (4..8, &[5])]));
+}
+
+#[test]
+fn r6_collectors_merge_forwards_only_for_a_smaller_leader_and_within_a_site() {
+    let mut fixture = Fixture::create_delegating();
+    assert_eq!(fixture.selector.plan().mergers, SignerSet::default());
+    fixture.candidates[LEADER.as_usize()].thread_count = 2;
+    assert!(fixture.review_plan(250));
+    let plan = fixture.selector.plan();
+    assert_eq!(plan.mergers, plan.iterate_collectors().collect());
+    fixture.candidates.iter_mut().zip(0..).for_each(|(candidate, site)| candidate.site = site);
+    assert!(fixture.review_plan(250));
+    let plan = fixture.selector.plan();
+    assert_eq!((plan.parts.len(), plan.mergers.count_signers()), (1, 0));
 }

@@ -1,4 +1,4 @@
-//! Site collectors that fail or lie (rule F5). All times are simulated.
+//! Site collectors that fail or lie (rules F5 and R6). All times are simulated.
 
 use silverbrook_adversary::Kind;
 use silverbrook_simulator::{Fault, Report, Scenario, run_scenario};
@@ -110,4 +110,31 @@ fn collectors_that_delay_their_sums_less_than_a_repeat_replace_no_leader() {
     for strategy in ["sum_delay_ms=100", "sum_delay_ms=200"] {
         check_seeds(2, |seed| create_scenario(seed, Kind::Colluding, strategy), is_within_bound);
     }
+}
+
+/// Their parts forward directly after one timeout.
+#[test]
+fn collectors_that_delay_or_drop_merged_requests_replace_no_leader() {
+    for strategy in ["merge_delay_ms=200", "merge_delay_ms=400", "merge_delay_ms=60000"] {
+        let is_expected = |scenario: &Scenario, report: &Report| {
+            let count_messages = |kind| report.messages.get(kind).map_or(0, |&(count, _)| count);
+            is_within_bound(scenario, report)
+                && count_messages("part_forward") > 0
+                && count_messages("forward") > 0
+        };
+        check_seeds(2, |seed| create_scenario(seed, Kind::Colluding, strategy), is_expected);
+    }
+}
+
+#[test]
+fn small_leader_gets_under_half_as_many_forwards_as_there_are_requests() {
+    let mut scenario = Scenario::new(0, VALIDATOR_COUNT).with_large_machines(24);
+    scenario.small_machines.push(scenario.find_first_leader());
+    (scenario.workload.measure_from_ms, scenario.workload.end_ms) = (4000, 5000);
+    (scenario.workload.requests_per_second, scenario.workload.operations_per_request) = (5000, 1);
+    scenario.prover.proof_bytes = 64;
+    let report = run_scenario(&scenario).unwrap();
+    let counts = ["forward", "merged_forward"].map(|kind| report.messages.get(kind));
+    let forward_count: u64 = counts.into_iter().flatten().map(|&(count, _)| count).sum();
+    assert!(2 * forward_count < 5000, "{forward_count} forwards: {report}");
 }

@@ -12,7 +12,7 @@ use silverbrook_simulator::{Fault, Profile, Scenario, run_scenario};
 use silverbrook_types::{ChainBatch, SignedProof};
 
 /// The values of `Message::get_name` that these runs produce.
-const MESSAGE_KIND_COUNT: usize = 36;
+const MESSAGE_KIND_COUNT: usize = 38;
 const CASE_COUNT: u64 = 10_000;
 
 #[test]
@@ -21,14 +21,16 @@ fn decoders_survive_mutations_of_every_kind_of_message() {
     let scenarios = runs.map(|(seed, size)| Profile::Combined.generate_scenario(seed, size));
     let lossy = Scenario::new(0, 16).with_sharded_proofs().with_adversaries(Kind::SilentRelay, 0);
     // Only a large committee has collectors, and these leave their voters unserved.
-    let mut large =
-        Scenario::new(0, 32).with_adversaries(Kind::Colluding, 0).with_faulty_leaders(0);
-    let faulty = Vec::from_iter(large.adversaries.iter().map(|faulty| faulty.machine));
-    large.small_machines = (0..32).filter(|machine| !faulty.contains(machine)).collect();
-    large.collusion = "certifies_only_to_leader=1".parse().unwrap();
-    (large.workload.end_ms, large.prover.proof_bytes) = (4000, 64);
-    let reports = [large, lossy.with_faulty_leaders(0)]
-        .into_iter()
+    let large = [0, 1, 2].map(|seed| {
+        let mut large =
+            Scenario::new(seed, 32).with_adversaries(Kind::Colluding, 0).with_faulty_leaders(0);
+        let faulty = Vec::from_iter(large.adversaries.iter().map(|faulty| faulty.machine));
+        large.small_machines = (0..32).filter(|machine| !faulty.contains(machine)).collect();
+        large.collusion = "certifies_only_to_leader=1".parse().unwrap();
+        (large.workload.end_ms, large.prover.proof_bytes) = (4000, 64);
+        large
+    });
+    let reports = (large.into_iter().chain([lossy.with_faulty_leaders(0)]))
         .chain(scenarios)
         .map(|scenario| run_scenario(&scenario));
     let samples: Vec<_> = reports.flat_map(|report| report.unwrap().sample_frames).collect();

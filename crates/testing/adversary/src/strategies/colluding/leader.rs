@@ -65,6 +65,7 @@ impl ColludingLeader {
     ) -> Option<Message> {
         match message {
             Message::Forward(requests)
+            | Message::MergedForward(requests)
             | Message::Report(requests)
             | Message::WatchedReport { requests, .. } => {
                 self.delay_requests(attacker, from, requests)

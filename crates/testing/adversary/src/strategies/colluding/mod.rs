@@ -87,7 +87,7 @@ impl Colluding {
         let mut parts = vec![Part { members: validators.collect(), collectors }];
         let members = [successor].into_iter().collect();
         parts.resize(24, Part { members, collectors: vec![successor; 3] });
-        CollectorPlan { parts }
+        CollectorPlan { parts, mergers: Default::default() }
     }
 
     fn send_mismatched_proof(&mut self, attacker: &mut Attacker) {
@@ -119,7 +119,13 @@ impl Strategy for Colluding {
             return None;
         }
         if self.is_draining
-            && matches!(message, Message::Forward(_) | Message::Report(_) | Message::Notice(_))
+            && matches!(
+                message,
+                Message::Forward(_)
+                    | Message::MergedForward(_)
+                    | Message::Report(_)
+                    | Message::Notice(_)
+            )
         {
             return None;
         }
@@ -233,6 +239,9 @@ impl Strategy for Colluding {
             )
         {
             return attacker.send_after(parameters.sum_delay_ms, to, message);
+        }
+        if is_leader_honest && matches!(message, Message::MergedForward(_)) {
+            return attacker.send_after(parameters.merge_delay_ms, to, message);
         }
         let is_withheld = match &message {
             Message::Consensus(ConsensusMessage::Complaint { .. }) if !is_leader_honest => return,
