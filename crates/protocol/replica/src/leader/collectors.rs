@@ -69,6 +69,8 @@ pub struct CollectorSelector {
     /// By [`VoteKind`]: the time of the last certificate, and the balance of overdue time.
     overdue_timers_ms: [(u64, u64); 2],
     last_draw_ms: Option<u64>,
+    /// The collectors that recent draws have replaced. Some of them were the cause.
+    replaced: SignerSet,
     /// The draws of the current period.
     draw_count: u32,
     draw_timer: Throttle,
@@ -99,6 +101,7 @@ impl CollectorSelector {
             unserved: SignerSet::default(),
             overdue_timers_ms: Default::default(),
             last_draw_ms: None,
+            replaced: SignerSet::default(),
             draw_count: 0,
             draw_timer: Throttle::default(),
             first_review_ms: None,
@@ -170,6 +173,7 @@ impl CollectorSelector {
         if self.draw_count < MAX_DRAW_COUNT && !self.records.is_empty() {
             tracing::info!("certificates are overdue; drawing new collectors");
             (self.draw_count, self.last_draw_ms) = (self.draw_count + 1, Some(now.monotonic_ms));
+            self.records.keys().for_each(|&collector| self.replaced.insert(collector));
             self.records.clear();
         }
     }
@@ -201,7 +205,9 @@ impl CollectorSelector {
             return false;
         }
         self.failure_times_ms.retain(|_, time_ms| now.since(*time_ms) < FAILURE_MEMORY_MS);
-        self.last_draw_ms.take_if(|draw_ms| now.since(*draw_ms) >= FAILURE_MEMORY_MS);
+        if self.last_draw_ms.take_if(|draw_ms| now.since(*draw_ms) >= FAILURE_MEMORY_MS).is_some() {
+            self.replaced = SignerSet::default();
+        }
         // Labels settle soon after a start. A false one must not move votes in flight again and again.
         let age_ms = now.since(*self.first_review_ms.get_or_insert(now.monotonic_ms));
         let division = match self
@@ -255,6 +261,7 @@ impl CollectorSelector {
                     is_absent,
                     Reverse(counts_threads.then_some(thread_count)),
                     is_new,
+                    self.replaced.contains(*member),
                 )
             });
         };
