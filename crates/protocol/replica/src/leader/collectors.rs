@@ -11,6 +11,7 @@ use std::collections::BTreeMap;
 
 use rand::Rng;
 use rand::seq::SliceRandom;
+use silverbrook_mempool::DecayingSum;
 use silverbrook_types::{Committee, SignerSet, Throttle, Time, ValidatorIndex};
 
 use crate::PacingTuning;
@@ -57,6 +58,9 @@ pub struct CollectorSelector {
     own_index: ValidatorIndex,
     committee: Committee,
     max_overdue_ms: u64,
+    merge_request_rate: u64,
+    /// The requests per second in this leader's batches.
+    request_rate: DecayingSum<1000>,
     plan: CollectorPlan,
     records: BTreeMap<ValidatorIndex, CollectorRecord>,
     failure_times_ms: BTreeMap<ValidatorIndex, u64>,
@@ -92,6 +96,8 @@ impl CollectorSelector {
             own_index,
             committee,
             max_overdue_ms: tuning.max_overdue_ms,
+            merge_request_rate: tuning.merge_request_rate,
+            request_rate: DecayingSum::default(),
             plan: CollectorPlan::default(),
             records: BTreeMap::new(),
             failure_times_ms: BTreeMap::new(),
@@ -124,6 +130,10 @@ impl CollectorSelector {
                 && self.plan.find_collected_part(voter).is_none()
         });
         self.plan.iterate_collectors().chain(voters).collect()
+    }
+
+    pub fn record_batch(&mut self, now: Time, request_count: usize) {
+        self.request_rate.add_cost(now, request_count);
     }
 
     pub fn record_vote(&mut self, now: Time, voter: ValidatorIndex) {
@@ -219,7 +229,13 @@ impl CollectorSelector {
         };
         let create_part = |members| self.create_part(members, &describe_candidate, rng);
         let parts = Vec::from_iter(division.into_iter().map(create_part));
-        let mergers = parts.iter().flat_map(|part| self.list_mergers(part, &describe_candidate));
+        // Few forwards are no more frames than their merged messages, and arrive sooner.
+        let min_rate = self.merge_request_rate >> u8::from(self.plan.mergers.count_signers() > 0);
+        let is_busy = self.request_rate.get_sum(now) as u64 >= min_rate;
+        let mergers = parts
+            .iter()
+            .filter(|_| is_busy)
+            .flat_map(|part| self.list_mergers(part, &describe_candidate));
         let plan = CollectorPlan { mergers: mergers.collect(), parts };
         self.records.retain(|&collector, _| plan.find_collected_part(collector).is_some());
         for part in &plan.parts {

@@ -44,6 +44,8 @@ pub struct PacingTuning {
     pub sum_interval_ms: u64,
     /// F5: new collectors are drawn once rounds or heights have been overdue this much longer than timely.
     pub max_overdue_ms: u64,
+    /// R6: collectors merge forwards from this many requests a second on, and until half as many.
+    pub merge_request_rate: u64,
     /// B2: a loss is reports from over this share of the validators within this window.
     pub loss_percent: usize,
     pub loss_window_ms: u64,
@@ -86,6 +88,7 @@ impl Default for PacingTuning {
             trailing_delay_factor: 2,
             sum_interval_ms: 8,
             max_overdue_ms: 750,
+            merge_request_rate: 3000,
             loss_percent: 10,
             loss_window_ms: 250,
             min_full_code_ms: 500,

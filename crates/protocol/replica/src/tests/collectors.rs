@@ -249,15 +249,21 @@ fn f5_plan_names_each_member_and_each_collector_once() {
 }
 
 #[test]
-fn r6_collectors_merge_forwards_only_for_a_smaller_leader_and_within_a_site() {
+fn r6_collectors_merge_forwards_only_for_a_busy_and_smaller_leader_and_within_a_site() {
     let mut fixture = Fixture::create_delegating();
+    fixture.selector.record_batch(create_time(0), 6000);
+    assert!(!fixture.review_plan(250));
     assert_eq!(fixture.selector.plan().mergers, SignerSet::default());
     fixture.candidates[LEADER.as_usize()].thread_count = 2;
     assert!(fixture.review_plan(250));
     let plan = fixture.selector.plan();
     assert_eq!(plan.mergers, plan.iterate_collectors().collect());
+    // The rate decays to 2,207 and then to 1,339.
+    assert!(!fixture.review_plan(500) && fixture.review_plan(500));
+    assert_eq!(fixture.selector.plan().mergers, SignerSet::default());
+    fixture.selector.record_batch(create_time(fixture.now_ms), 60_000);
     fixture.candidates.iter_mut().zip(0..).for_each(|(candidate, site)| candidate.site = site);
-    assert!(fixture.review_plan(250));
+    assert!(fixture.review_plan(1000));
     let plan = fixture.selector.plan();
     assert_eq!((plan.parts.len(), plan.mergers.count_signers()), (1, 0));
 }

@@ -122,7 +122,12 @@ fn collectors_that_delay_or_drop_merged_requests_replace_no_leader() {
                 && count_messages("part_forward") > 0
                 && count_messages("forward") > 0
         };
-        check_seeds(2, |seed| create_scenario(seed, Kind::Colluding, strategy), is_expected);
+        let create_attack = |seed| {
+            let mut scenario = create_scenario(seed, Kind::Colluding, strategy);
+            scenario.config.tuning.pacing.merge_request_rate = 0;
+            scenario
+        };
+        check_seeds(2, create_attack, is_expected);
     }
 }
 

@@ -28,6 +28,7 @@ fn decoders_survive_mutations_of_every_kind_of_message() {
         large.small_machines = (0..32).filter(|machine| !faulty.contains(machine)).collect();
         large.collusion = "certifies_only_to_leader=1".parse().unwrap();
         (large.workload.end_ms, large.prover.proof_bytes) = (4000, 64);
+        large.config.tuning.pacing.merge_request_rate = 0;
         large
     });
     let reports = (large.into_iter().chain([lossy.with_faulty_leaders(0)]))

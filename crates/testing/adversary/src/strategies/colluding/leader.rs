@@ -65,10 +65,12 @@ impl ColludingLeader {
     ) -> Option<Message> {
         match message {
             Message::Forward(requests)
-            | Message::MergedForward(requests)
             | Message::Report(requests)
             | Message::WatchedReport { requests, .. } => {
-                self.delay_requests(attacker, from, requests)
+                self.delay_requests(attacker, from, requests, Message::Forward)
+            }
+            Message::MergedForward(requests) => {
+                self.delay_requests(attacker, from, requests, Message::MergedForward)
             }
             Message::Proof(proof) if self.coalition.parameters.reassigns_proof_signers > 0 => {
                 self.reassign_signer(attacker, from, proof)
@@ -152,6 +154,7 @@ impl ColludingLeader {
         attacker: &mut Attacker,
         from: ValidatorIndex,
         requests: Vec<SignedRequest>,
+        create_message: fn(Vec<SignedRequest>) -> Message,
     ) {
         let Coalition { validators, parameters, .. } = &self.coalition;
         let member_count = attacker.context.committee.size() as u64;
@@ -201,7 +204,7 @@ impl ColludingLeader {
             by_delay.entry(delay_ms).or_default().push(signed);
         }
         for (delay_ms, requests) in by_delay {
-            attacker.receive_after(delay_ms, from, Message::Forward(requests));
+            attacker.receive_after(delay_ms, from, create_message(requests));
         }
         self.send_decoy(attacker, from);
     }
