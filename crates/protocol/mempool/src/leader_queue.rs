@@ -13,7 +13,7 @@ use crate::copy_filter::CopyFilter;
 use crate::fair_queue::{FairQueue, Position};
 use crate::history::ID_RETENTION_MS;
 use crate::merger::create_merge_budget;
-use crate::send_window::{MAX_WINDOW_COST, get_guest_rate};
+use crate::send_window::{CreditPool, MAX_WINDOW_COST, get_guest_rate};
 use crate::{ReportId, RequestHistory, compute_cost, sum_costs};
 
 /// Both windows of an honest validator, each with a last request that exceeds it.
@@ -30,6 +30,7 @@ pub struct LeaderQueue {
     senders: Vec<[Sender; 2]>,
     merge_budgets: Vec<TokenBucket>,
     copies: CopyFilter,
+    credits: CreditPool,
     /// Until its signature is checked, a request's member is only a claim.
     unchecked: FairQueue<Flow, Delivery<SignedRequest>>,
     unchecked_count: usize,
@@ -117,6 +118,7 @@ impl LeaderQueue {
             senders: vec![[sender.clone(), sender]; committee.index_count()],
             merge_budgets: vec![create_merge_budget(2); committee.index_count()],
             copies: CopyFilter::default(),
+            credits: CreditPool::default(),
             unchecked: FairQueue::default(),
             unchecked_count: 0,
             check_count: 0,
@@ -148,6 +150,11 @@ impl LeaderQueue {
     /// The operations that await a batch.
     pub fn count_operations(&self) -> usize {
         self.operation_count
+    }
+
+    /// Rule R1: the window for a validator that has asked for a larger one, if there is room.
+    pub fn grant_credit(&mut self, now: Time) -> Option<usize> {
+        self.credits.grant_credit(now, self.operation_count)
     }
 
     /// Returns false if `sender` has exceeded what rule R1 lets an honest validator forward.

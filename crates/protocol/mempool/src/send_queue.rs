@@ -6,9 +6,11 @@
 use std::collections::BTreeMap;
 
 use silverbrook_peers::TokenBucket;
-use silverbrook_types::{MemberIndex, Time};
+use silverbrook_types::{MemberIndex, Throttle, Time};
 
-use crate::send_window::{MAX_WINDOW_COST, SendWindow, get_guest_rate, get_initial_cost};
+use crate::send_window::{
+    CREDIT_INTERVAL_MS, MAX_WINDOW_COST, SendWindow, get_guest_rate, get_initial_cost,
+};
 
 pub struct SendQueue {
     own_member: MemberIndex,
@@ -21,6 +23,7 @@ pub struct SendQueue {
     guest_count: usize,
     guest_cost: usize,
     guest_budget: TokenBucket,
+    credit_timer: Throttle,
 }
 
 impl SendQueue {
@@ -33,6 +36,7 @@ impl SendQueue {
             guest_count: 0,
             guest_cost: 0,
             guest_budget: TokenBucket::new(get_guest_rate(validator_count), MAX_WINDOW_COST as u64),
+            credit_timer: Throttle::default(),
         }
     }
 
@@ -69,6 +73,20 @@ impl SendQueue {
             .then(|| (is_guest, window.map_or(0, SendWindow::in_flight_cost) + cost, sequence))
         });
         candidates.min().map(|(.., sequence)| sequence)
+    }
+
+    /// Whether to ask the leader for credit, because the own member has a request that its window holds back.
+    pub fn poll_credit_request(&mut self, now: Time) -> bool {
+        let is_full = |window: &SendWindow| {
+            window.in_flight_cost() < MAX_WINDOW_COST && !window.is_open(now, self.initial_cost)
+        };
+        self.unsent.contains_key(&self.own_member)
+            && self.windows.get(&self.own_member).is_some_and(is_full)
+            && self.credit_timer.try_acquire(now, CREDIT_INTERVAL_MS)
+    }
+
+    pub fn record_credit(&mut self, now: Time, cost: usize) {
+        self.windows.entry(self.own_member).or_default().record_credit(now, cost);
     }
 
     pub fn charge_guest_budget(&mut self, now: Time, member: MemberIndex, cost: usize) {

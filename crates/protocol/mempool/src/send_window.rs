@@ -1,7 +1,7 @@
 //! Flow control between a validator and the leader (rule R1). The chain is the acknowledgement.
 
 use silverbrook_types::Time;
-use silverbrook_types::limits::MAX_BATCH_OPERATIONS;
+use silverbrook_types::limits::{MAX_BATCH_OPERATIONS, MAX_REQUEST_OPERATIONS};
 
 use crate::decaying_sum::DecayingSum;
 
@@ -11,6 +11,10 @@ pub const MAX_WINDOW_COST: usize = 2 * MAX_BATCH_OPERATIONS;
 /// Growth decays with this time constant, so a steady window holds this period's requests. It
 /// exceeds the ordering deadline, or a leader within that could still throttle a busy member.
 const GROWTH_PERIOD_MS: u64 = 1000;
+/// A validator asks for credit at most once per this interval.
+pub const CREDIT_INTERVAL_MS: u64 = 250;
+/// The first credit of an idle leader is the largest window.
+const MIN_CREDIT_SHARE_COUNT: usize = TOTAL_INITIAL_COST / MAX_WINDOW_COST;
 
 /// The cost per second that a validator forwards for other members than its own. Their clients may
 /// send the same requests to every validator.
@@ -22,6 +26,25 @@ pub fn get_guest_rate(validator_count: usize) -> u64 {
 /// A validator's share of the initial windows.
 pub fn get_initial_cost(validator_count: usize) -> usize {
     TOTAL_INITIAL_COST / validator_count
+}
+
+/// The leader's division of its unused room among the validators whose windows are full.
+#[derive(Default)]
+pub struct CreditPool {
+    /// The credits whose requests may not have arrived yet.
+    recent_count: DecayingSum<CREDIT_INTERVAL_MS>,
+}
+
+impl CreditPool {
+    /// `None` if the credit would not hold one full request. The leader has `queued_count` operations.
+    pub fn grant_credit(&mut self, now: Time, queued_count: usize) -> Option<usize> {
+        let share_count = MIN_CREDIT_SHARE_COUNT + self.recent_count.get_sum(now) as usize;
+        let cost = TOTAL_INITIAL_COST.saturating_sub(queued_count) / share_count;
+        (cost >= MAX_REQUEST_OPERATIONS).then(|| {
+            self.recent_count.add_cost(now, 1);
+            cost
+        })
+    }
 }
 
 /// One member's requests between this validator and a batch.
@@ -48,6 +71,12 @@ impl SendWindow {
     /// The leader no longer holds a request of `cost`.
     pub fn release(&mut self, cost: usize) {
         self.in_flight_cost -= cost;
+    }
+
+    /// The leader has room for `cost`. That decays like the rest of the growth.
+    pub fn record_credit(&mut self, now: Time, cost: usize) {
+        let growth_cost = self.growth.get_sum(now) as usize;
+        self.growth.add_cost(now, cost.min(MAX_WINDOW_COST).saturating_sub(growth_cost));
     }
 
     pub fn record_ordered(&mut self, now: Time, cost: usize) {

@@ -46,6 +46,10 @@ pub enum Message {
     PartForward(#[borsh(deserialize_with = "deserialize_requests")] Vec<SignedRequest>),
     /// Those of a whole part, from its collector.
     MergedForward(#[borsh(deserialize_with = "deserialize_requests")] Vec<SignedRequest>),
+    /// The sender's window is full, and its member has more requests.
+    CreditRequest,
+    /// The leader's answer, if it has room: the cost by which that window may exceed the initial one.
+    Credit(u32),
     /// Requests that are overdue at the sender. Each receiver watches them.
     Report(#[borsh(deserialize_with = "deserialize_requests")] Vec<SignedRequest>),
     /// Reports that the sender watches, and that the leader may lack.
@@ -229,6 +233,8 @@ impl Message {
             Self::Forward(_) => "forward",
             Self::PartForward(_) => "part_forward",
             Self::MergedForward(_) => "merged_forward",
+            Self::CreditRequest => "credit_request",
+            Self::Credit(_) => "credit",
             Self::Report(_) => "overdue",
             Self::Notice(_) => "notice",
             Self::Collectors(_) => "collectors",

@@ -1,7 +1,7 @@
 use std::collections::VecDeque;
 
 use super::*;
-use crate::send_window::{MAX_WINDOW_COST, SendWindow, get_initial_cost};
+use crate::send_window::{CreditPool, MAX_WINDOW_COST, SendWindow, get_initial_cost};
 use crate::{Forwarder, Overloaded};
 
 /// The validator of member 0 among 400. Each of its windows starts at a cost of 327.
@@ -178,4 +178,31 @@ fn r1_request_that_another_validator_forwarded_does_not_grow_the_window() {
     requests.iter().for_each(|signed| fixture.insert_request(0, signed.clone()).unwrap());
     fixture.handle_event(0, ChainEvent::Validated(create_batch(1, 1, &requests[..20])));
     assert_eq!(fixture.poll_forward(0), Some(vec![20, 21]));
+}
+
+#[test]
+fn r1_full_window_asks_for_credit_at_a_bounded_rate_and_a_false_credit_is_bounded() {
+    let mut fixture = Fixture::new(1 << 20);
+    fixture.insert_request(0, create_request(0, 0, 1024)).unwrap();
+    assert_eq!(fixture.poll_forward(0), Some(vec![0]));
+    assert!(!fixture.forwarder.poll_credit_request(create_time(0)));
+    (1..50).for_each(|id| fixture.insert_request(0, create_request(0, id, 1024)).unwrap());
+    let requests = [0, 249, 250].map(|ms| fixture.forwarder.poll_credit_request(create_time(ms)));
+    assert_eq!(requests, [true, false, true]);
+    let forwards = (250..500).step_by(10).filter_map(|time_ms| {
+        fixture.forwarder.handle_credit(create_time(time_ms), usize::MAX);
+        fixture.poll_forward(time_ms)
+    });
+    assert_eq!((1 + forwards.flatten().count()) * 1024, MAX_WINDOW_COST);
+    assert!(!fixture.forwarder.poll_credit_request(create_time(500)));
+}
+
+#[test]
+fn r1_credits_fall_with_the_recent_ones_and_with_the_queue_of_the_leader() {
+    let mut pool = CreditPool::default();
+    let costs = Vec::from_iter((0..400).filter_map(|_| pool.grant_credit(create_time(0), 0)));
+    assert_eq!((costs[0], costs.len()), (MAX_WINDOW_COST, 125));
+    assert!(costs.iter().sum::<usize>() < 15 * MAX_WINDOW_COST);
+    let costs = [4, 2].map(|count| pool.grant_credit(create_time(5000), count * MAX_WINDOW_COST));
+    assert_eq!(costs, [None, Some(MAX_WINDOW_COST / 2)]);
 }

@@ -23,6 +23,9 @@ impl Replica {
                 _ => self.outbox.send(self.shared.get_leader(), Message::Forward(requests)),
             }
         }
+        if self.forwarder.poll_credit_request(now) {
+            self.outbox.send(self.shared.get_leader(), Message::CreditRequest);
+        }
         if let Some(group) = self.merger.start_check(now) {
             self.outbox.start_job(Task::Merge { term: self.term.0, group });
         }

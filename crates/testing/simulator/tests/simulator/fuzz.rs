@@ -12,7 +12,7 @@ use silverbrook_simulator::{Fault, Profile, Scenario, run_scenario};
 use silverbrook_types::{ChainBatch, SignedProof};
 
 /// The values of `Message::get_name` that these runs produce.
-const MESSAGE_KIND_COUNT: usize = 38;
+const MESSAGE_KIND_COUNT: usize = 40;
 const CASE_COUNT: u64 = 10_000;
 
 #[test]
@@ -31,7 +31,11 @@ fn decoders_survive_mutations_of_every_kind_of_message() {
         large.config.tuning.pacing.merge_request_rate = 0;
         large
     });
-    let reports = (large.into_iter().chain([lossy.with_faulty_leaders(0)]))
+    // A member whose window is full asks for credit.
+    let mut greedy = Scenario::new(0, 40);
+    (greedy.workload.greedy_member_count, greedy.workload.requests_per_second) = (1, 2000);
+    greedy.workload.end_ms = 1000;
+    let reports = (large.into_iter().chain([greedy, lossy.with_faulty_leaders(0)]))
         .chain(scenarios)
         .map(|scenario| run_scenario(&scenario));
     let samples: Vec<_> = reports.flat_map(|report| report.unwrap().sample_frames).collect();

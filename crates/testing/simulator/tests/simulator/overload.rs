@@ -1,6 +1,6 @@
 //! Members offer more than the batches hold.
 
-use silverbrook_simulator::{Fault, Scenario, run_scenario};
+use silverbrook_simulator::{Burst, Fault, Scenario, run_scenario};
 use silverbrook_types::limits::MAX_REQUEST_OPERATIONS;
 
 /// The encoding of a greedy member's request, which has no extension.
@@ -60,6 +60,37 @@ fn light_guests_keep_their_latency_while_heavy_members_fail_over_to_every_valida
             let p99s_ms = [&steady, report].map(|report| report.get_worst_member_p99_ms());
             println!("the worst light member's p99 goes from {p99s_ms:?} ms");
             report.term == 0 && p99s_ms[1] <= 2 * p99s_ms[0]
+        },
+    );
+}
+
+/// A control cycle: after 4 idle seconds, one member sends its third of 120,000 transfers within 100 ms.
+#[test]
+fn burst_of_one_member_after_an_idle_period_is_not_paced_by_its_window() {
+    let create_scenario = |seed, member_zipf_exponent| {
+        let mut scenario = Scenario::new(seed, 128).with_large_machines(128);
+        let workload = &mut scenario.workload;
+        (workload.idle_ms, workload.measure_from_ms, workload.end_ms) = (1500..5500, 5500, 5600);
+        (workload.requests_per_second, workload.operations_per_request) = (400, 1);
+        (workload.member_zipf_exponent, workload.retries_accepted_requests) =
+            (member_zipf_exponent, false);
+        workload.burst = Burst {
+            period_ms: 5500..5600,
+            member_count: 128,
+            operations_per_request: 1000,
+            is_excess: false,
+        };
+        scenario.prover.proof_bytes = 64;
+        scenario
+    };
+    crate::support::check_seeds(
+        3,
+        |seed| create_scenario(seed, 20.0),
+        |scenario, uneven| {
+            let even = run_scenario(&create_scenario(scenario.seed, 0.0)).unwrap();
+            let times_ms = [&even, uneven].map(|report| report.get_percentile_ms(100));
+            println!("even and uneven members take {times_ms:?} ms");
+            4 * times_ms[1] <= 5 * times_ms[0]
         },
     );
 }
