@@ -70,7 +70,7 @@ def offer_load(rate: int, seconds: int) -> int:
     timeline = directory / f"timeline-{rate}.csv"
     # `--rate` counts all four members.
     heavy = start_command(
-        *common, f"--rate={rate * 4 // 3}", "--members=0-2", "--shed-load", f"--timeline={timeline}"
+        *common, f"--rate={rate * 4 // 3}", "--members=0-2", f"--timeline={timeline}"
     )
     light = start_command(*common, f"--rate={LIGHT_RATE * 4}", "--members=3-3")
     maxima: Counter[str] = Counter()

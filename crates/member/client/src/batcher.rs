@@ -24,9 +24,9 @@ pub struct BatcherConfig {
     pub timeout: Duration,
     /// Bound on operations that are queued or in flight. Each takes about 200 bytes.
     pub max_pending_operations: u32,
-    /// Whether [`Batcher::enqueue_operations`] also fails while half a [`SendWindow`] is unsent. Under
-    /// overload, an operation is then either refused at once or saved within a few seconds. It is
-    /// off because it also refuses during an outage, which a long queue outlasts (journal/overload.md).
+    /// Whether [`Batcher::enqueue_operations`] fails as soon as half a [`SendWindow`] is unsent. That halves
+    /// the wait of an accepted operation under overload. It is off because it also refuses during a large
+    /// burst or an outage, which a long queue outlasts (journal/leader-load.md).
     pub sheds_load: bool,
 }
 
@@ -121,14 +121,16 @@ impl Batcher {
         Ok(self.push_entry(operations, deadline_ms, capacity).wait_for_completion().await)
     }
 
-    /// Like [`Self::submit_operations`], but returns at once, and fails if the queue is full.
+    /// Like [`Self::submit_operations`], but returns at once, and fails if the queue is full. While the
+    /// ledger is overloaded, the queue holds only what it saves of this member in a few seconds.
     pub fn enqueue_operations(&self, operations: Vec<Operation>) -> Result<Ticket, ClientError> {
         let operations = self.signer.check_operations(operations)?;
-        if self.config.sheds_load {
-            let limit = self.window.get_size() / 2;
-            if self.unsent_count.load(Ordering::Relaxed) >= limit {
-                return Err(ClientError::QueueFull(limit));
-            }
+        let limit = match self.config.sheds_load {
+            true => Some(self.window.get_size() / 2),
+            false => self.window.get_queue_limit(),
+        };
+        if let Some(limit) = limit.filter(|&it| self.unsent_count.load(Ordering::Relaxed) >= it) {
+            return Err(ClientError::QueueFull(limit));
         }
         let capacity = self.capacity.clone().try_acquire_many_owned(operations.len() as u32);
         let limit = self.config.max_pending_operations as usize;

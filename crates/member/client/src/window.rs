@@ -23,6 +23,8 @@ const BACKLOG_OPERATIONS: usize = 2 * MAX_REQUEST_OPERATIONS;
 const MIN_PERIOD: Duration = Duration::from_secs(2);
 /// A standing backlog ends once no completion has shown it for this many periods.
 const BACKLOG_PERIOD_COUNT: u32 = 3;
+/// During a standing backlog, this many windows may wait unsent. Each takes about one period.
+const QUEUED_WINDOW_COUNT: usize = 2;
 
 #[derive(Clone)]
 pub struct SendWindow {
@@ -60,6 +62,12 @@ impl SendWindow {
         self.usage.borrow().get_size(Instant::now())
     }
 
+    /// The operations that may wait behind the window. `None` unless the ledger saves the member's
+    /// operations, and more slowly than they come: a burst or an outage is no reason to refuse any.
+    pub fn get_queue_limit(&self) -> Option<usize> {
+        self.usage.borrow().get_queue_limit(Instant::now())
+    }
+
     pub fn record_sent(&self, operation_count: usize) {
         self.usage.send_modify(|usage| usage.in_flight_count += operation_count);
     }
@@ -81,6 +89,10 @@ impl Usage {
         let allowance = if self.has_backlog(now) { BACKLOG_OPERATIONS } else { BASE_OPERATIONS };
         let expired = self.saved.iter().take_while(|(time, _)| now - *time >= self.period);
         allowance + self.saved_count - expired.map(|(_, count)| count).sum::<usize>()
+    }
+
+    fn get_queue_limit(&self, now: Instant) -> Option<usize> {
+        self.has_backlog(now).then(|| QUEUED_WINDOW_COUNT * self.get_size(now))
     }
 
     fn has_backlog(&self, now: Instant) -> bool {
@@ -134,10 +146,13 @@ mod tests {
                 usage.in_flight_count += REQUEST;
             }
             assert!(step < 100 || usage.in_flight_count == 6 * REQUEST, "step {step}");
+            let expected = (step >= 5).then(|| 2 * usage.get_size(now));
+            assert_eq!(usage.get_queue_limit(now), expected, "step {step}");
             now += Duration::from_millis(500);
             usage.record_completed(now, MIN_PERIOD, REQUEST, true);
         }
         assert_eq!(usage.get_size(now + MIN_PERIOD * BACKLOG_PERIOD_COUNT), BASE_OPERATIONS);
+        assert_eq!(usage.get_queue_limit(now + MIN_PERIOD * BACKLOG_PERIOD_COUNT), None);
     }
 
     #[test]
@@ -148,6 +163,7 @@ mod tests {
             now += Duration::from_millis(50);
             usage.record_completed(now, MIN_PERIOD, REQUEST, true);
             assert!(usage.get_size(now) >= BASE_OPERATIONS);
+            assert_eq!(usage.get_queue_limit(now), None);
         }
     }
 }

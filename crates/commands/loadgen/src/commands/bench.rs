@@ -76,7 +76,7 @@ pub struct Arguments {
     /// Sign each transfer as a request of its own
     #[arg(long, conflicts_with = "linger_ms")]
     pub unbatched: bool,
-    /// Refuse a transfer at once while its member has a backlog, instead of queueing it
+    /// Refuse a transfer whenever its member has a backlog, and not only under a lasting overload
     #[arg(long, conflicts_with = "unbatched")]
     shed_load: bool,
     /// Start a gateway for this member, and post 7 in 8 of its transfers there
