@@ -32,6 +32,12 @@ pub const ACCOUNTS: &str = "/v1/accounts";
 pub const GRANT_PROOF: &str = "/v1/grants/proof";
 /// `GET` with `ReadQuery`. Returns the Borsh `FinalityCertificate` of the last finalized height.
 pub const CERTIFICATE: &str = "/v1/certificate";
+/// Like [`CERTIFICATE`], but it may return a height below `min_height`.
+pub const FINALIZED: &str = "/v1/finalized";
+/// `POST` a Borsh `Request` of state sync, with `WaitQuery`. Returns a Borsh `Response`.
+pub const SYNC: &str = "/v1/sync";
+/// `GET` from a mirror. Returns a JSON page of all members' transfers.
+pub const ALL_TRANSFERS: &str = "/v1/transfers";
 /// `GET` with `TimeQuery`. Returns the Borsh `[FinalityCertificate; 2]` of the last height at or
 /// before the time, and of the next height.
 pub const HEIGHTS: &str = "/v1/heights";

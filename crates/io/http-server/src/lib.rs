@@ -8,8 +8,10 @@
 //! All calls of a connection run on one task, so no handler may block.
 
 mod call;
+mod certificate_files;
 mod connection;
 mod limits;
+mod loopback;
 mod permits;
 mod read_quota;
 mod registry;
@@ -22,7 +24,9 @@ use std::net::IpAddr;
 use axum::http::StatusCode;
 use axum::http::header::AUTHORIZATION;
 use axum::http::request::Parts;
+pub use certificate_files::{CertificateLoader, TlsFiles};
 pub use limits::{ServerLimits, fit_connection_limit};
+pub use loopback::is_addressed_to_loopback;
 pub use permits::{CallPermit, CallPermits, CallerId};
 pub use server::{Server, ServerUsage};
 use silverbrook_api::Problem;

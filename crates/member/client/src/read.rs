@@ -45,6 +45,21 @@ pub struct VerifiedAccountTable {
 }
 
 impl Client {
+    /// The verified header of the last height that `validator` has finalized, once that is at least
+    /// `min_height` or `wait` has passed. The call has no timeout and no failover.
+    pub async fn fetch_finalized_header(
+        &self,
+        validator: ValidatorIndex,
+        min_height: Height,
+        wait: Duration,
+    ) -> Result<FinalityHeader, CallError> {
+        let path =
+            format!("{}?min_height={min_height}&wait_ms={}", paths::FINALIZED, wait.as_millis());
+        let certificate =
+            self.get_endpoint(validator).get_borsh(&path, MAX_SMALL_BODY_BYTES).await?;
+        Ok(self.verify_certificate(certificate).await?.statement)
+    }
+
     /// Returns the certificate of a validator's last finalized height, which is at least `min_height`.
     pub async fn get_certificate(
         &self,

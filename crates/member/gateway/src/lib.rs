@@ -26,7 +26,6 @@ mod settlement;
 mod startup;
 mod state;
 mod stopping;
-mod tls;
 mod token_file;
 mod tokens;
 mod writes;
@@ -36,8 +35,8 @@ use std::path::PathBuf;
 
 pub use server::{GatewayConfig, run_gateway};
 use silverbrook_api::{ErrorCode, Problem};
+pub use silverbrook_http_server::TlsFiles;
 use silverbrook_submitter::SubmitterError;
-pub use tls::TlsFiles;
 pub use token_file::{Permissions, ReplacedToken, TokenFile, compute_token_digest};
 
 const RETRY_AFTER_MS: u64 = 500;

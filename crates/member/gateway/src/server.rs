@@ -16,8 +16,8 @@ use silverbrook_api::server::{Query, add_fallbacks};
 use silverbrook_api::{EmptyQuery, Problem, paths};
 use silverbrook_client::{Client, RequestSigner};
 use silverbrook_http_server::{
-    Application, CallClass, Encryption, Peer, Server, ServerLimits, fit_connection_limit,
-    get_bearer_token,
+    Application, CallClass, CertificateLoader, Encryption, Peer, Server, ServerLimits, TlsFiles,
+    fit_connection_limit, get_bearer_token,
 };
 use silverbrook_submitter::{MAX_CACHED_FILES, SubmitterConfig};
 use silverbrook_types::ValidatorIndex;
@@ -28,7 +28,6 @@ use utoipa_axum::routes;
 
 use crate::startup::StartupServer;
 use crate::state::{Gateway, GatewayState};
-use crate::tls::{CertificateLoader, TlsFiles};
 use crate::{
     GatewayError, feed, grants, height_floor, monitoring, open_calls, reads, runs, settlement,
     stopping, tokens, writes,
@@ -77,7 +76,11 @@ pub async fn run_gateway(
     if let Some(token) = config.token.as_ref().filter(|token| token.len() < MIN_TOKEN_LENGTH) {
         return Err(GatewayError::ShortToken(token.len(), MIN_TOKEN_LENGTH));
     }
-    let certificate = config.tls.clone().map(CertificateLoader::new).transpose()?;
+    let load_certificate = |files: &TlsFiles| {
+        CertificateLoader::new(files.clone())
+            .map_err(|error| GatewayError::Io(files.describe_failure(), error))
+    };
+    let certificate = config.tls.as_ref().map(load_certificate).transpose()?;
     if certificate.is_none() && !config.listen.ip().is_loopback() {
         return Err(GatewayError::Unencrypted(config.listen));
     }

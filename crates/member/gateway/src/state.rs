@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use silverbrook_client::{Client, HistoryReader, RequestSigner};
 use silverbrook_fair_semaphore::FairSemaphore;
+use silverbrook_http_server::CertificateLoader;
 use silverbrook_submitter::{Owner, Submitter, SubmitterConfig};
 use silverbrook_types::{MemberIndex, ValidatorIndex};
 use tokio::task::block_in_place;
@@ -21,7 +22,6 @@ use crate::open_runs::OpenRuns;
 use crate::paid_rows::PaidRowFinder;
 use crate::reads::{AccountListCache, READ_TIMEOUT};
 use crate::stopping::StopState;
-use crate::tls::CertificateLoader;
 use crate::tokens::TokenTable;
 use crate::writes::parse_path_key;
 use crate::{GatewayConfig, GatewayError};

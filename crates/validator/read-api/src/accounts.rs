@@ -13,7 +13,6 @@ use silverbrook_api::{
 use silverbrook_state::AccountProof;
 use silverbrook_storage::Snapshot;
 use silverbrook_types::{Account, AccountId, FinalityCertificate, Height, encode};
-use tokio::sync::oneshot;
 use tokio::time::timeout_at;
 
 use crate::export::ExportBody;
@@ -137,8 +136,7 @@ impl ReadApi {
     /// The accounts at `height`, which the read store has reached, or else at its own height.
     async fn export_accounts(&self, height: Option<Height>) -> Result<Response, ApiError> {
         let permit = self.acquire_export_permit().await?;
-        let (caller, _is_waiting) = oneshot::channel::<()>();
-        let export = self.run_blocking(move |handles| {
+        let export = self.run_bulk(move |handles, has_caller_left| {
             let past = height.map(|height| read_certificate(handles, height)).transpose()?;
             let current = read_state(handles)?;
             let certificate = past.unwrap_or_else(|| current.certificate.clone());
@@ -150,7 +148,7 @@ impl ReadApi {
             }
             let (start_height, height) = (snapshot.height, certificate.statement.height);
             while snapshot.height > height {
-                if caller.is_closed() {
+                if has_caller_left() {
                     return Err(ApiError::new_not_ready());
                 }
                 handles.storage.rewind_snapshot(&mut snapshot, height)?;
@@ -166,9 +164,11 @@ impl ReadApi {
             let Snapshot { accounts, quotas, .. } = snapshot;
             let bytes =
                 encode(&Certified { certificate, value: AccountTable { accounts, quotas } });
-            Ok(Body::new(ExportBody::new(bytes, permit)))
+            Ok((bytes, permit))
         });
-        Ok(([(header::CONTENT_TYPE, BORSH_CONTENT_TYPE)], export.await?).into_response())
+        let (bytes, permit) = export.await?;
+        let body = Body::new(ExportBody::new(bytes, permit));
+        Ok(([(header::CONTENT_TYPE, BORSH_CONTENT_TYPE)], body).into_response())
     }
 }
 

@@ -126,7 +126,7 @@ async fn read_statement_page(
         }
     };
     let to_height = query.to_height.unwrap_or(record.height);
-    let read = api.run_blocking(move |handles| {
+    let read = api.run_bulk(move |handles, _| {
         let cursor = query.cursor.map(|cursor| cursor.position);
         let limit = query.limit.unwrap_or(DEFAULT_PAGE_ENTRIES);
         let range = storage::StatementQuery { account, from_height, to_height, cursor, limit };
@@ -220,7 +220,7 @@ async fn read_feed_page(
             pruned_height: None,
         });
     }
-    let read = api.run_blocking(move |handles| {
+    let read = api.run_bulk(move |handles, _| {
         let page = handles.storage.read_feed(&storage::FeedQuery {
             member,
             cursor,
@@ -254,7 +254,7 @@ pub(crate) async fn get_headers(
     Query(query): Query<HeadersQuery>,
 ) -> Result<Borsh<Vec<FinalityHeader>>, ApiError> {
     api.get_ready_height()?;
-    let read = api.run_blocking(move |handles| {
+    let read = api.run_bulk(move |handles, _| {
         let last_height = handles.finalized_head.borrow().height.max(query.from);
         let count = query.limit.unwrap_or(MAX_HEADER_COUNT).min(MAX_HEADER_COUNT);
         let read_header = |height| Ok(read_certificate(handles, Height(height))?.statement);
@@ -291,7 +291,7 @@ pub(crate) async fn get_audit_bundle(
         );
         return Err(ApiError::new_retryable(ErrorCode::BundleNotReady, detail));
     }
-    let bundle = api.run_blocking(read_audit_bundle).await?;
+    let bundle = api.run_bulk(|handles, _| read_audit_bundle(handles)).await?;
     Ok(([(header::CONTENT_TYPE, "application/octet-stream")], bundle).into_response())
 }
 

@@ -30,7 +30,7 @@ pub(crate) async fn get_history_path(
             "height is {height}, expected 1 to audited_height, {audited_height}"
         )));
     }
-    let read = api.run_blocking(move |handles| {
+    let read = api.run_bulk(move |handles, _| {
         InclusionProof::create(height, audited_height, |height| {
             let entry = handles.storage.read_batch(height)?.history.as_deref().cloned();
             entry.ok_or_else(|| {

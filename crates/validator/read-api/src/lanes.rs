@@ -5,22 +5,21 @@ use std::time::Duration;
 
 use axum::body::Bytes;
 use axum::extract::State;
+use axum::response::{IntoResponse, Response};
 use silverbrook_api::server::{Path, ProblemResponse, Query};
 use silverbrook_api::{
     Certified, Cursor, ErrorCode, LaneQuery, MAX_PAYMENT_QUERIES, PaymentMatches, PaymentSearch,
     WaitQuery, paths,
 };
 use silverbrook_storage::{self as storage, Storage};
-use silverbrook_types::{
-    CallReceipt, Height, KeyPage, Lane, LanePage, LaneStart, MemberIndex, TransferPage,
-};
+use silverbrook_types::{CallReceipt, Height, KeyPage, Lane, LanePage, LaneStart, MemberIndex};
 use tokio::sync::broadcast::Receiver;
 use tokio::time::{Instant, timeout_at};
 
 use crate::history::read_certificate;
 use crate::limits::compute_deadline;
 use crate::response::{ApiError, Binary, Borsh, decode_body};
-use crate::{ApiState, ReadApi};
+use crate::{ApiState, Handles, ReadApi};
 use silverbrook_runtime::finalized::{FinalizedEvent, FinalizedHead};
 
 /// While the ledger advances, a wait for a link ends after this long. The caller's `checked_height`
@@ -71,12 +70,16 @@ pub(crate) async fn get_transfer_page(
     State(api): ApiState,
     Path(member): Path<MemberIndex>,
     Query(query): Query<LaneQuery>,
-) -> Result<Borsh<Certified<TransferPage>>, ApiError> {
+) -> Result<Response, ApiError> {
     let deadline = compute_deadline(query.wait_ms);
     api.check_member(member)?;
     api.require_page_heights(member, query, deadline, Storage::read_transfer_page).await?;
     api.wait_for_finalized(query.after.next(), deadline).await?;
-    api.read_lane_page(member, query, Storage::read_transfer_page).await.map(Borsh)
+    let read = api.run_bulk(move |handles, _| {
+        let page = build_lane_page(handles, member, query, Storage::read_transfer_page)?;
+        Ok(Borsh(page).into_response())
+    });
+    read.await
 }
 
 /// Search a member's payments by payee and reference, or by payee and amount
@@ -153,7 +156,8 @@ impl ReadApi {
         Err(ApiError::new_retryable(ErrorCode::HeightNotReached, detail))
     }
 
-    pub(crate) async fn wait_for_finalized(
+    /// Returns whether `height` is finalized by `deadline`.
+    pub async fn wait_for_finalized(
         &self,
         height: Height,
         deadline: Instant,
@@ -193,19 +197,27 @@ impl ReadApi {
         let permit = self.limits.lane_reads.clone().acquire_owned().await;
         let read = self.run_blocking(move |handles| {
             let _permit = permit;
-            let query = storage::LaneQuery {
-                member,
-                start: LaneStart { after: query.after, since_ms: query.since_ms },
-                last_height: handles.storage.get_finalized_height(),
-                entry_limit: query.limit.unwrap_or(usize::MAX),
-            };
-            let (value, certificate) = read_page(&handles.storage, query)?;
-            let certificate =
-                certificate.map_or_else(|| read_certificate(handles, Height(0)), Ok)?;
-            Ok(Certified { certificate, value })
+            build_lane_page(handles, member, query, read_page)
         });
         read.await
     }
+}
+
+fn build_lane_page<T>(
+    handles: &Handles,
+    member: MemberIndex,
+    query: LaneQuery,
+    read_page: impl FnOnce(&Storage, storage::LaneQuery) -> PageResult<T>,
+) -> Result<Certified<LanePage<T>>, ApiError> {
+    let query = storage::LaneQuery {
+        member,
+        start: LaneStart { after: query.after, since_ms: query.since_ms },
+        last_height: handles.storage.get_finalized_height(),
+        entry_limit: query.limit.unwrap_or(usize::MAX),
+    };
+    let (value, certificate) = read_page(&handles.storage, query)?;
+    let certificate = certificate.map_or_else(|| read_certificate(handles, Height(0)), Ok)?;
+    Ok(Certified { certificate, value })
 }
 
 /// Returns once `lane` may have a new link, or the ledger has advanced and a refresh is due.

@@ -7,8 +7,10 @@
 //! lacks any of its heights fails; a failed read does not stop the node.
 
 mod accounts;
+mod bulk_pool;
 mod epochs;
 mod export;
+mod following;
 mod grants;
 mod history;
 mod history_path;
@@ -21,6 +23,7 @@ mod response;
 use std::sync::Arc;
 
 use silverbrook_read_store::ReadStore;
+use silverbrook_runtime::NodeError;
 use silverbrook_runtime::blocking_pool::BlockingPool;
 use silverbrook_runtime::finalized::{FinalizedEvent, FinalizedHead};
 use silverbrook_runtime::supervisor::Supervisor;
@@ -30,10 +33,16 @@ use tokio::sync::{broadcast, watch};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
+use self::bulk_pool::BulkPool;
 use self::limits::Limits;
 pub use self::limits::{Capacity, ReadLimits, compute_deadline, run_as_caller};
 pub use self::receipts::{Receipts, Waiter};
 pub use self::response::{ApiError, Binary, Borsh, decode_body};
+
+/// The default of `max_account_exports` leaves threads for other reads.
+const MIN_BULK_THREADS: usize = 4;
+/// Each may hold a page of about 20 MB.
+const MAX_BULK_THREADS: usize = 8;
 
 /// What finalizes the heights: a validator's replica, or a mirror's follower.
 pub trait Source: Send + Sync {
@@ -70,13 +79,17 @@ pub struct Handles {
 pub struct ReadApi {
     handles: Arc<Handles>,
     limits: Limits,
+    bulk_pool: BulkPool,
 }
 
 type ApiState = axum::extract::State<Arc<ReadApi>>;
 
 impl ReadApi {
-    pub fn new(handles: Handles, limits: ReadLimits) -> Self {
-        Self { handles: Arc::new(handles), limits: Limits::new(limits) }
+    pub fn new(handles: Handles, limits: ReadLimits) -> Result<Self, NodeError> {
+        let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+        let thread_count = core_count.clamp(MIN_BULK_THREADS, MAX_BULK_THREADS);
+        let bulk_pool = BulkPool::start(&handles.supervisor, thread_count)?;
+        Ok(Self { handles: Arc::new(handles), limits: Limits::new(limits), bulk_pool })
     }
 }
 
@@ -102,6 +115,8 @@ pub fn build_routes() -> OpenApiRouter<Arc<ReadApi>> {
         .routes(routes!(lanes::search_payments))
         .routes(routes!(lanes::get_call_receipt))
         .routes(routes!(history::get_audit_bundle))
+        .routes(routes!(following::get_finalized))
+        .routes(routes!(following::answer_sync_request))
         .routes(routes!(epochs::get_epochs))
         .routes(routes!(epochs::get_members))
         .routes(routes!(epochs::get_genesis))

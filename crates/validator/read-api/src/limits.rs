@@ -13,7 +13,7 @@ use silverbrook_fair_semaphore::{FairPermit, FairSemaphore};
 use silverbrook_http_server::{CallPermit, CallPermits, CallerId};
 use silverbrook_read_store::CertifiedState;
 use silverbrook_types::Height;
-use tokio::sync::{Semaphore, watch};
+use tokio::sync::{Semaphore, oneshot, watch};
 use tokio::time::Instant;
 
 use crate::response::ApiError;
@@ -23,7 +23,7 @@ use crate::{Handles, ReadApi};
 const APPLY_TIMEOUT: Duration = Duration::from_secs(5);
 /// Longer than an unread export of 2 million accounts holds its permit.
 const EXPORT_QUEUE_TIMEOUT: Duration = Duration::from_secs(60);
-/// Lane pages that are built at once. Each takes up to about 20 MB.
+/// Key pages that are built at once. Each takes up to about 20 MB.
 const MAX_LANE_READS: usize = 8;
 
 /// A call past one of these is refused at once, with a retry delay.
@@ -37,6 +37,8 @@ pub struct ReadLimits {
 pub(crate) struct Limits {
     pub waiting_reads: Capacity,
     pub history_reads: Capacity,
+    /// Apart from `history_reads`, so that bulk reads cannot have a look-up refused.
+    pub bulk_reads: Capacity,
     pub account_exports: FairSemaphore<CallerId>,
     /// Further calls queue.
     pub lane_reads: Arc<Semaphore>,
@@ -73,6 +75,7 @@ impl Limits {
         Self {
             waiting_reads: Capacity::new("max_waiting_reads", config.max_waiting_reads.get()),
             history_reads: Capacity::new("max_history_reads", config.max_history_reads.get()),
+            bulk_reads: Capacity::new("max_history_reads", config.max_history_reads.get()),
             account_exports: FairSemaphore::new(config.max_account_exports.get() as usize),
             lane_reads: Arc::new(Semaphore::new(MAX_LANE_READS)),
         }
@@ -162,15 +165,29 @@ impl ReadApi {
         })
     }
 
-    /// Runs `read`, which may block on the disk or compute for milliseconds, off the runtime.
+    /// Runs `read`, whose cost grows with the history, below proving. It gets a function that tells
+    /// whether the caller has left. Encode the response in it, so that the runtime does not.
+    pub async fn run_bulk<T: Send + 'static>(
+        &self,
+        read: impl FnOnce(&Handles, &dyn Fn() -> bool) -> Result<T, ApiError> + Send + 'static,
+    ) -> Result<T, ApiError> {
+        let (_permit, handles) = (self.limits.bulk_reads.try_acquire()?, self.handles.clone());
+        let read = self.bulk_pool.run_read(get_caller_id(), move |left| read(&handles, left));
+        let outcome = self.handles.supervisor.run_until_stop(read).await;
+        outcome.unwrap_or_else(|| Err(ApiError::new_not_ready()))
+    }
+
+    /// Runs the look-up `read`, which may block on the disk or compute for milliseconds, off the
+    /// runtime. It does not start if the caller has left.
     pub async fn run_blocking<T: Send + 'static>(
         &self,
         read: impl FnOnce(&Handles) -> Result<T, ApiError> + Send + 'static,
     ) -> Result<T, ApiError> {
         let (permit, handles) = (self.limits.history_reads.try_acquire()?, self.handles.clone());
+        let (caller, _is_waiting) = oneshot::channel::<()>();
         let task = self.handles.blocking_pool.spawn_task(move || {
             let _permit = permit;
-            read(&handles)
+            if caller.is_closed() { Err(ApiError::new_not_ready()) } else { read(&handles) }
         });
         task.await.map_err(ApiError::new_internal)?
     }

@@ -20,6 +20,7 @@ pub enum Priority {
     Serving = 3,
     Background = 5,
     Proving = 10,
+    BulkReading = 15,
     Aggregating = 19,
 }
 

@@ -202,6 +202,7 @@ impl Download<'_> {
     }
 
     fn reject_span(&mut self, peer: ValidatorIndex, heights: Range<Height>) {
+        self.transport.report_invalid(peer);
         self.verdicts.insert(peer, false);
         self.spans.insert(heights.start, Span::new(heights.end));
     }

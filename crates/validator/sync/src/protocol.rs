@@ -82,6 +82,8 @@ pub trait Transport {
     fn list_peers(&self) -> Vec<ValidatorIndex>;
     /// Delivery may fail.
     fn send_request(&self, peer: ValidatorIndex, request: Request);
+    /// `peer` has sent batches that do not verify.
+    fn report_invalid(&self, _peer: ValidatorIndex) {}
     /// Returns `None` after `timeout`.
     fn receive_response(
         &self,

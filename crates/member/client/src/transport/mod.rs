@@ -219,7 +219,7 @@ impl Endpoint {
     }
 
     /// For a read whose query is too large for a URL.
-    pub(crate) async fn post_read<T: BorshDeserialize>(
+    pub async fn post_read<T: BorshDeserialize>(
         &self,
         path: &str,
         body: Bytes,

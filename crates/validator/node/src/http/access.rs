@@ -1,13 +1,11 @@
 //! Who may call which route. A route needs a credential unless `classify_public_path` lists it.
 
 use std::collections::BTreeMap;
-use std::net::IpAddr;
 
 use axum::extract::State;
 use axum::http::StatusCode;
-use axum::http::header::{CONTENT_TYPE, HOST};
+use axum::http::header::CONTENT_TYPE;
 use axum::http::request::Parts;
-use axum::http::uri::Authority;
 use axum::response::IntoResponse;
 use itertools::Itertools;
 use parking_lot::RwLock;
@@ -16,7 +14,7 @@ use silverbrook_access::{AccessToken, ApiCertificate, KeyDirectory};
 use silverbrook_api::server::{ProblemResponse, Query};
 use silverbrook_api::{EmptyQuery, ErrorCode, Problem, paths};
 use silverbrook_http_server::{
-    Application, CallClass, CallerId, Peer, TlsIdentity, get_bearer_token,
+    Application, CallClass, CallerId, Peer, TlsIdentity, get_bearer_token, is_addressed_to_loopback,
 };
 use silverbrook_types::Ed25519PublicKey;
 
@@ -208,20 +206,6 @@ impl Api {
 
 fn create_refusal(detail: impl ToString) -> Problem {
     Problem::new(ErrorCode::Unauthorized, detail)
-}
-
-/// False for a call that a proxy says it forwarded, and for one from a web page whose host name
-/// resolves to loopback.
-fn is_addressed_to_loopback(head: &Parts) -> bool {
-    let parse_header = || Authority::try_from(head.headers.get(HOST)?.as_bytes()).ok();
-    let is_loopback = |authority: Authority| {
-        let host = remove_brackets(authority.host());
-        host.parse()
-            .map_or(host.eq_ignore_ascii_case("localhost"), |address: IpAddr| address.is_loopback())
-    };
-    let proxy_headers = ["forwarded", "via", "x-forwarded-for", "x-real-ip"];
-    head.uri.authority().cloned().or_else(parse_header).is_some_and(is_loopback)
-        && !proxy_headers.iter().any(|&name| head.headers.contains_key(name))
 }
 
 fn remove_brackets(host: &str) -> &str {

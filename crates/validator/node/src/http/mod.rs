@@ -128,7 +128,7 @@ pub(crate) fn start_server(
         ..ServerLimits::default()
     });
     let encryption = Encryption::Optional(access.create_tls_identity()?);
-    let reads = Arc::new(create_read_api(handles));
+    let reads = Arc::new(create_read_api(handles)?);
     let read_routes = Router::from(read_api::build_routes()).with_state(reads.clone());
     let api =
         Arc::new(Api { server, access, handles: handles.clone(), reads, limits, admission_queue });
@@ -152,7 +152,7 @@ pub(crate) fn start_server(
     })
 }
 
-fn create_read_api(handles: &Arc<Handles>) -> ReadApi {
+fn create_read_api(handles: &Arc<Handles>) -> Result<ReadApi, NodeError> {
     let read_handles = read_api::Handles {
         source: handles.clone(),
         epochs: handles.identity.epochs.clone(),

@@ -1,12 +1,11 @@
-//! The gateway's certificate, which is renewed in place.
+//! A certificate in PEM files, which are renewed in place.
 
 use std::io;
 use std::path::PathBuf;
 
 use parking_lot::Mutex;
-use silverbrook_http_server::TlsIdentity;
 
-use crate::GatewayError;
+use crate::TlsIdentity;
 
 /// PEM files.
 #[derive(Clone)]
@@ -15,7 +14,7 @@ pub struct TlsFiles {
     pub key: PathBuf,
 }
 
-pub(crate) struct CertificateLoader {
+pub struct CertificateLoader {
     pub identity: TlsIdentity,
     files: TlsFiles,
     /// What the files held before the last attempt to load them.
@@ -23,11 +22,9 @@ pub(crate) struct CertificateLoader {
 }
 
 impl CertificateLoader {
-    pub fn new(files: TlsFiles) -> Result<Self, GatewayError> {
+    pub fn new(files: TlsFiles) -> io::Result<Self> {
         let contents = Mutex::new(files.read_contents());
-        let identity = files
-            .load_identity()
-            .map_err(|error| GatewayError::Io(files.describe_failure(), error))?;
+        let identity = files.load_identity()?;
         Ok(Self { identity, files, contents })
     }
 
@@ -61,7 +58,7 @@ impl TlsFiles {
         [&self.certificate, &self.key].map(|path| std::fs::read(path).ok())
     }
 
-    fn describe_failure(&self) -> String {
+    pub fn describe_failure(&self) -> String {
         format!("cannot load {} and {}", self.certificate.display(), self.key.display())
     }
 }
