@@ -11,6 +11,7 @@ use silverbrook_types::{Action, Authority, EpochDescriptor, ValidatorIndex};
 
 use crate::approval::{ApprovalFile, Approver, select_approvals};
 use crate::change_file::{ChangeFile, JsonOutput, open_optional_session};
+use crate::change_history::print_history;
 use crate::description::{describe_change, describe_notice};
 use crate::key_files::MemberKeyFiles;
 use crate::pending_key::PendingKey;
@@ -23,6 +24,8 @@ use crate::submission::{AppliedChange, SubmissionArguments};
 pub enum Arguments {
     /// List the members, their keys and the settings of the latest epoch
     Members(LedgerArguments),
+    /// List every change that took effect, with its time and the members that approved it
+    History(LedgerArguments),
     /// Generate the keys of a member that joins a running ledger
     Join(JoinArguments),
     /// Write a change that needs a quorum of admin keys
@@ -83,6 +86,7 @@ impl Arguments {
     pub async fn run(self) -> anyhow::Result<()> {
         match self {
             Self::Members(ledger) => print_members(&ledger.open_session()?),
+            Self::History(ledger) => print_history(&ledger.open_session()?).await,
             Self::Join(arguments) => arguments.run(),
             Self::Propose(arguments) => arguments.run(),
             Self::Show(arguments) => arguments.show_change(),

@@ -5,8 +5,8 @@ use std::fmt::Write;
 use itertools::Itertools;
 use silverbrook_types::limits::ADMIN_KEY_NOTICE_MS;
 use silverbrook_types::{
-    Action, Authority, CertifiedSeal, EpochDescriptor, MemberIndex, NewMember, NewValidatorKey,
-    QuotaChange, TimeRepair, ValidatorIndex, decode_kept_seals,
+    Action, Authority, CertifiedSeal, ChangeProposal, EpochDescriptor, MemberIndex, NewMember,
+    NewValidatorKey, QuotaChange, TimeRepair, ValidatorIndex, decode_kept_seals,
 };
 
 use crate::change_file::ChangeFile;
@@ -19,27 +19,12 @@ pub(crate) fn describe_change(
     is_latest: bool,
 ) -> String {
     let proposal = &change.proposal;
-    let name_member =
-        |member: MemberIndex| match descriptor.map(|descriptor| descriptor.get_member(member)) {
-            Some(Ok(record)) => format!("member {member} ({:?})", record.name),
-            _ => format!("member {member}"),
-        };
     let mut text =
         format!("Change {}\nto the ledger {}:\n", change.compute_digest(), change.genesis_root);
-    let descriptions = match proposal.actions[..] {
-        [Action::SetTransferKey { member, .. }, Action::RevokeTransferKey { member: revoked }]
-            if member == revoked =>
-        {
-            let member = name_member(member);
-            vec![format!("Leave {member} without a transfer key.")]
-        }
-        ref actions => Vec::from_iter(
-            actions.iter().map(|action| describe_action(action, proposal.authority, &name_member)),
-        ),
-    };
+    let descriptions = describe_actions(proposal, descriptor);
     descriptions.iter().for_each(|description| _ = writeln!(text, "  - {description}"));
     let approvers = match (proposal.authority, descriptor.filter(|_| is_latest)) {
-        (Authority::Member(member), _) => name_member(member),
+        (Authority::Member(member), _) => name_member(descriptor, member),
         (Authority::Quorum, None) => "more than two thirds of the members".into(),
         (Authority::Quorum, Some(descriptor)) => format!(
             "{} of the {} members that run a validator",
@@ -50,6 +35,32 @@ pub(crate) fn describe_change(
     let clock = descriptor.map(|descriptor| descriptor.clock.clone()).unwrap_or_default();
     let expiry = convert_time(clock.to_unix_ms(proposal.expiry_ms));
     text + &format!("It needs the approval of {approvers}, and expires at {expiry}.")
+}
+
+/// One sentence or more for each action.
+pub(crate) fn describe_actions(
+    proposal: &ChangeProposal,
+    descriptor: Option<&EpochDescriptor>,
+) -> Vec<String> {
+    let name_member = |member| name_member(descriptor, member);
+    match proposal.actions[..] {
+        [Action::SetTransferKey { member, .. }, Action::RevokeTransferKey { member: revoked }]
+            if member == revoked =>
+        {
+            let member = name_member(member);
+            vec![format!("Leave {member} without a transfer key.")]
+        }
+        ref actions => Vec::from_iter(
+            actions.iter().map(|action| describe_action(action, proposal.authority, &name_member)),
+        ),
+    }
+}
+
+fn name_member(descriptor: Option<&EpochDescriptor>, member: MemberIndex) -> String {
+    match descriptor.map(|descriptor| descriptor.get_member(member)) {
+        Some(Ok(record)) => format!("member {member} ({:?})", record.name),
+        _ => format!("member {member}"),
+    }
 }
 
 /// What the member of a pending replacement of its admin key has to do.
@@ -184,7 +195,7 @@ fn describe_membership(
 }
 
 /// Inserts before each restart in `seals` the seals that it keeps. Decoding has bounded their depth.
-fn flatten_seals(seals: Vec<CertifiedSeal>) -> Vec<CertifiedSeal> {
+pub(crate) fn flatten_seals(seals: Vec<CertifiedSeal>) -> Vec<CertifiedSeal> {
     let groups = seals.into_iter().flat_map(|link| {
         flatten_seals(link.decode_kept_seals().unwrap_or_default()).into_iter().chain([link])
     });
@@ -218,6 +229,6 @@ fn describe_time_repair(repair: TimeRepair) -> String {
     )
 }
 
-fn convert_time(unix_ms: u64) -> jiff::Timestamp {
+pub(crate) fn convert_time(unix_ms: u64) -> jiff::Timestamp {
     jiff::Timestamp::from_second((unix_ms / 1000) as i64).unwrap_or(jiff::Timestamp::MAX)
 }

@@ -7,6 +7,7 @@
 mod approval;
 pub mod change;
 mod change_file;
+mod change_history;
 mod description;
 mod key_files;
 mod pending_key;

@@ -12,8 +12,11 @@ use silverbrook_types::limits::KEY_WINDOW_MS;
 use silverbrook_types::{
     AccountOwners, BatchError, BatchKeys, Digest, EpochHistory, FinalityHeader, FinalizedBatch,
     GenesisRoot, GrantRootError, GrantTable, HeaderVersion, Height, HistoryEntry, Lane, LaneError,
-    LaneState, LaneTable, ProvedBatch, RequestKey, RowOutcome, StateRoot, Transition,
+    LaneState, LaneTable, ProvedBatch, RecoveredState, RequestKey, RowOutcome, StateRoot,
+    Transition,
 };
+
+const LANES: [Lane; 2] = [Lane::Keys, Lane::Rows];
 
 /// Takes consecutive batches whose certificates, batch digests and receipt roots are verified.
 pub struct HistoryVerifier {
@@ -21,9 +24,11 @@ pub struct HistoryVerifier {
     /// `None` before the first batch of a history that starts after genesis.
     parent: Option<FinalityHeader>,
     first_header: Option<FinalityHeader>,
+    /// Whether the windows had the earlier keys and requests when the verifier was created.
+    is_resumed: bool,
     ordered_requests: OrderedRequests,
     key_window: KeyWindow,
-    /// For the lanes `keys` and `rows`. Earlier releases apply the key rules only within a lane.
+    /// For each of `LANES`. Earlier releases apply the key rules only within a lane.
     lane_windows: [KeyWindow; 2],
     /// `None` unless a [`RuleViolation::UncheckedKey`] is only counted.
     unchecked_key_count: Option<u64>,
@@ -92,6 +97,36 @@ impl HistoryVerifier {
         Some(Self { parent: Some(header), replay: Some(replay), ..Self::without_replay(epochs) })
     }
 
+    /// Like [`Self::with_replay`], after the last height of `recovered`. The caller has replayed the
+    /// heights through that one, and `state` has its state root.
+    pub fn resume_replay(
+        epochs: EpochHistory,
+        state: State,
+        mut recovered: RecoveredState,
+    ) -> Result<Self, LaneError> {
+        let header = (recovered.finalized.as_ref())
+            .map_or_else(|| FinalityHeader::genesis(epochs.ledger()), |last| last.statement);
+        let owners = state.accounts().iter().map(|account| account.owner).collect();
+        let lanes = LaneState::recover(header, recovered.lane_batches.make_contiguous(), &owners)?;
+        let history =
+            recovered.lane_batches.back().and_then(|last| last.history.as_deref().cloned());
+        let mut verifier = Self {
+            parent: Some(header),
+            is_resumed: true,
+            lane_windows: LANES.map(|lane| {
+                KeyWindow::new(recovered.recent_keys.iter().map(|keys| select_lane(keys, lane)))
+            }),
+            key_window: KeyWindow::new(recovered.recent_keys),
+            grants: Some(recovered.grants),
+            replay: Some(Replay { state, lanes, owners, history }),
+            ..Self::without_replay(epochs)
+        };
+        for (key, expiry_ms) in recovered.recent_requests {
+            verifier.ordered_requests.insert_finalized(key, expiry_ms);
+        }
+        Ok(verifier)
+    }
+
     /// Checks the requests from any height, but no outcome, no state root and no repetition of a
     /// request from below that height. It checks grants only from a height at which there is none.
     pub fn without_replay(epochs: EpochHistory) -> Self {
@@ -99,6 +134,7 @@ impl HistoryVerifier {
             epochs,
             parent: None,
             first_header: None,
+            is_resumed: false,
             ordered_requests: OrderedRequests::new(rand::random()),
             key_window: KeyWindow::default(),
             lane_windows: Default::default(),
@@ -171,20 +207,20 @@ impl HistoryVerifier {
         let (header, batch) = (finalized.header(), &finalized.batch);
         let first = *self.first_header.get_or_insert(*header);
         // A window that lacks its oldest batches would refuse valid requests as stale.
-        let has_whole_window = first.height == Height(1)
+        let has_whole_window = self.is_resumed
+            || first.height == Height(1)
             || self
                 .parent
                 .is_some_and(|parent| parent.timestamp_ms - first.timestamp_ms > KEY_WINDOW_MS);
         let keys = BatchKeys::new(header.height, header.timestamp_ms, batch);
-        for (window, lane) in self.lane_windows.iter_mut().zip([Lane::Keys, Lane::Rows]) {
+        for (window, lane) in self.lane_windows.iter_mut().zip(LANES) {
             let mut selection = window.start_selection();
             let mut requests = (batch.requests.iter().map(|signed| &signed.request))
                 .filter(|request| request.get_key_lane() == Some((request.key.member, lane)));
             if has_whole_window && let Some(request) = requests.find(|it| !selection.try_add(it)) {
                 return Err(RuleViolation::IdempotencyKey(request.key));
             }
-            let lane_keys = keys.keys.iter().copied().filter(|key| key.lane == lane);
-            window.append_batch(BatchKeys { keys: lane_keys.collect(), ..keys });
+            window.append_batch(select_lane(&keys, lane));
             window.finalize_height(header.height);
         }
         let mut selection = self.key_window.start_selection();
@@ -266,6 +302,10 @@ impl Replay {
         }
         Ok(())
     }
+}
+
+fn select_lane(keys: &BatchKeys, lane: Lane) -> BatchKeys {
+    BatchKeys { keys: keys.keys.iter().copied().filter(|key| key.lane == lane).collect(), ..*keys }
 }
 
 fn check_parent(header: &FinalityHeader, parent: &FinalityHeader) -> Result<(), RuleViolation> {

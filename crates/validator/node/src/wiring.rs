@@ -131,6 +131,7 @@ pub(crate) fn start_services(resources: Resources) -> Result<(), NodeError> {
         request_heartbeat: Box::new(move || heartbeat_driver.request_heartbeat()),
         metrics: metrics.clone(),
         config: config.storage.clone(),
+        archive_requests: crossbeam_channel::never(),
         data_dir: config.data_dir.clone(),
         epochs: identity.epochs.clone(),
         supervisor: supervisor.clone(),

@@ -91,6 +91,10 @@ impl ReadApi {
         let bulk_pool = BulkPool::start(&handles.supervisor, thread_count)?;
         Ok(Self { handles: Arc::new(handles), limits: Limits::new(limits), bulk_pool })
     }
+
+    pub fn get_handles(&self) -> &Handles {
+        &self.handles
+    }
 }
 
 /// Serve them under the middleware [`run_as_caller`].

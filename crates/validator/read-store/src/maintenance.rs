@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
+use crossbeam_channel::{Receiver, never, select_biased};
 use silverbrook_runtime::NodeError;
 use silverbrook_runtime::metrics::Metrics;
 use silverbrook_runtime::supervisor::{Priority, Supervisor};
@@ -36,19 +37,26 @@ pub struct Handles {
     pub storage: Storage,
     /// Asks for a batch, even an empty one, that advances the finalized timestamp.
     pub request_heartbeat: Box<dyn Fn() + Send + Sync>,
+    /// Each has the archives extended early. It must stay open until the node stops.
+    pub archive_requests: Receiver<()>,
     pub read_store: Arc<ReadStore>,
 }
 
 pub fn start_maintenance(handles: &Arc<Handles>) -> Result<(), NodeError> {
     let shared = handles.clone();
-    spawn_periodic_task(handles, "snapshot_check", SNAPSHOT_CHECK_INTERVAL, move |_| {
-        if shared.storage.needs_snapshot(shared.read_store.get_applied_height())? {
-            shared.read_store.request_snapshot();
-        }
-        Ok(())
-    })?;
+    spawn_periodic_task(
+        handles,
+        "snapshot_check",
+        (SNAPSHOT_CHECK_INTERVAL, never()),
+        move |_| {
+            if shared.storage.needs_snapshot(shared.read_store.get_applied_height())? {
+                shared.read_store.request_snapshot();
+            }
+            Ok(())
+        },
+    )?;
     let shared = handles.clone();
-    spawn_periodic_task(handles, "storage_scan", SCAN_INTERVAL, move |supervisor| {
+    spawn_periodic_task(handles, "storage_scan", (SCAN_INTERVAL, never()), move |supervisor| {
         let repaired = shared.storage.write_epochs(&shared.epochs);
         scan_storage(&shared.storage, supervisor).and(repaired)
     })?;
@@ -57,10 +65,15 @@ pub fn start_maintenance(handles: &Arc<Handles>) -> Result<(), NodeError> {
     let interval = Duration::from_secs(config.archive_interval_seconds.get().into());
     let failures = handles.metrics.maintenance_failures.clone();
     let worker = ArchiveWorker::start(&handles.supervisor, ARCHIVE_STALL_TIMEOUT, failures)?;
-    spawn_periodic_task(handles, "archiver", interval, move |_| {
-        let archived = archive_history(&shared, &worker, &directory);
-        archived.and(derive_archived_quotas(&shared, &worker, &directory))
-    })
+    spawn_periodic_task(
+        handles,
+        "archiver",
+        (interval, handles.archive_requests.clone()),
+        move |_| {
+            let archived = archive_history(&shared, &worker, &directory);
+            archived.and(derive_archived_quotas(&shared, &worker, &directory))
+        },
+    )
 }
 
 /// A random value from three quarters of `max_limit` up to it. All validators see the same batches, so
@@ -69,11 +82,11 @@ pub(crate) fn draw_limit(max_limit: usize) -> usize {
     rand::random_range(max_limit * 3 / 4..=max_limit)
 }
 
-/// Runs `task` at once, and again `interval` after each run. A failure does not stop the node.
+/// Runs `task` at once, and again `interval` after each run, or on a request. A failure does not stop the node.
 fn spawn_periodic_task(
     handles: &Handles,
     name: &'static str,
-    interval: Duration,
+    (interval, requests): (Duration, Receiver<()>),
     task: impl Fn(&Supervisor) -> Result<(), StorageError> + Send + 'static,
 ) -> Result<(), NodeError> {
     let (shared, metrics) = (handles.supervisor.clone(), handles.metrics.clone());
@@ -86,7 +99,11 @@ fn spawn_periodic_task(
                     metrics.maintenance_failures.inc();
                 }
             }
-            shared.get_stop_receiver().recv_timeout(interval).ok();
+            select_biased! {
+                recv(shared.get_stop_receiver()) -> _ => {}
+                recv(requests) -> _ => {}
+                default(interval) => {}
+            }
         }
         Ok(())
     })

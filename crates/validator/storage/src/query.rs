@@ -8,8 +8,8 @@ use silverbrook_api::{self as api, Cursor};
 use silverbrook_types::limits::MAX_PAGE_ENTRIES;
 use silverbrook_types::{
     AccountId, AccountOwners, Amount, ChainIndex, ExecutedRequest, FeedTransfer, FinalizedBatch,
-    GrantId, Height, LaneLink, MemberIndex, MemberRecord, Outcome, Reference, Request, RequestKey,
-    Transfer,
+    GrantId, Height, LaneLink, MemberIndex, MemberRecord, Operation, Outcome, Reference, Request,
+    RequestKey, Transfer,
 };
 
 use crate::index::{
@@ -292,6 +292,29 @@ impl Storage {
         Ok(page)
     }
 
+    /// Returns up to `limit` transfers of all members from `start` through `to_height`, and the position
+    /// after them. There may be fewer, or none, before the end.
+    pub fn read_transfers(
+        &self,
+        start: Cursor,
+        to_height: Height,
+        limit: usize,
+    ) -> Result<(Vec<TransferRecord>, Cursor)> {
+        let (mut records, mut next, mut cost) = (Vec::new(), start, 0);
+        while next.height <= to_height && records.len() < limit && cost < MAX_PAGE_COST {
+            let batch = self.read_cached_batch(next.height)?;
+            for record in list_user_transfers(&batch).skip_while(|it| it.position < next) {
+                if records.len() == limit {
+                    return Ok((records, record.position));
+                }
+                records.push(record);
+            }
+            cost += compute_cost(&batch);
+            next = Cursor { height: next.height.next(), index: 0 };
+        }
+        Ok((records, next))
+    }
+
     /// The first `limit` of `heights` that the index has for `key`.
     pub(crate) fn find_heights(
         &self,
@@ -317,23 +340,34 @@ impl Storage {
     }
 }
 
+impl TransferRecord {
+    /// The transfer as the API shows it.
+    pub fn describe_transfer(&self) -> api::TransferRecord {
+        api::TransferRecord {
+            height: self.position.height,
+            index: self.position.index,
+            timestamp_ms: self.timestamp_ms,
+            member: self.request.member,
+            request_id: self.request.id,
+            status: self.outcome.as_str().into(),
+            transfer: api::TransferFields::new(self.transfer, &self.reference),
+            grant_id: self.grant_id,
+            payer: self.grant_id.map(GrantId::get_owner),
+        }
+    }
+}
+
 impl StatementEntry {
     /// The entry as the API shows it, with its counterparty's name from `members`.
     pub fn describe_entry(&self, members: &[Arc<MemberRecord>]) -> api::StatementEntry {
         let Self { ref record, counterparty, balance } = *self;
-        let record = api::TransferRecord {
-            height: record.position.height,
-            index: record.position.index,
-            timestamp_ms: record.timestamp_ms,
-            member: record.request.member,
-            request_id: record.request.id,
-            status: record.outcome.as_str().into(),
-            transfer: api::TransferFields::new(record.transfer, &record.reference),
-            grant_id: record.grant_id,
-            payer: record.grant_id.map(GrantId::get_owner),
-        };
         let counterparty_name = members[counterparty.as_usize()].name.clone();
-        api::StatementEntry { record, balance, counterparty, counterparty_name }
+        api::StatementEntry {
+            record: record.describe_transfer(),
+            balance,
+            counterparty,
+            counterparty_name,
+        }
     }
 }
 
@@ -360,6 +394,11 @@ pub fn list_statement_entries(
 /// The transfers of a batch in ledger order, rejected ones included.
 pub fn list_transfers(finalized: &FinalizedBatch) -> impl Iterator<Item = TransferRecord> {
     select_transfers(finalized, |_| true).into_iter()
+}
+
+/// Like [`list_transfers`], without placeholders, which no user has sent.
+pub fn list_user_transfers(finalized: &FinalizedBatch) -> impl Iterator<Item = TransferRecord> {
+    select_transfers(finalized, |&it| !Operation::Transfer(it).is_placeholder()).into_iter()
 }
 
 fn select_transfers(

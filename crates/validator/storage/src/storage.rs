@@ -250,7 +250,7 @@ impl Storage {
         let (mut voting, mut finalized) = (Vec::new(), Vec::new());
         for record in records {
             match record {
-                Record::Finalized { batch, proof } => finalized.push((&**batch, &**proof)),
+                Record::Finalized { batch, proof } => finalized.push((&**batch, Some(&**proof))),
                 record => voting.push(record),
             }
         }
@@ -263,6 +263,13 @@ impl Storage {
             self.run_or_poison(|| self.append_finalized(finalized, &mut watermark))?;
         }
         Ok(())
+    }
+
+    /// Like [`Self::append`], for finalized heights that the caller has replayed, and so needs no proof of.
+    pub fn append_replayed(&self, batches: &[Arc<FinalizedBatch>]) -> Result<()> {
+        let records = batches.iter().map(|batch| (&**batch, None)).collect();
+        let mut watermark = self.store.finalizing.lock();
+        self.run_or_poison(|| self.append_finalized(records, &mut watermark))
     }
 
     /// Atomically stores the state after the batch at `height`, and removes obsolete snapshots.
@@ -363,7 +370,7 @@ impl Storage {
 
     fn append_finalized(
         &self,
-        mut records: Vec<(&FinalizedBatch, &SignedProof)>,
+        mut records: Vec<(&FinalizedBatch, Option<&SignedProof>)>,
         watermark: &mut HistoryWatermark,
     ) -> Result<()> {
         let finalized = self.get_finalized_height();
@@ -382,7 +389,9 @@ impl Storage {
             }
         }
         // Proofs go first, so that a height that survives a crash has its proof.
-        let proofs = records.iter().map(|(batch, proof)| (batch.header().height.0, encode(proof)));
+        let proofs = records
+            .iter()
+            .filter_map(|(batch, proof)| Some((batch.header().height.0, encode((*proof)?))));
         self.append_or_repair(&self.store.proofs, &Vec::from_iter(proofs))?;
         self.append_or_repair(&self.store.history.log, &batches)?;
         watermark.raise_height(last.header().height)?;

@@ -6,6 +6,7 @@ mod balance;
 mod balances;
 mod completions;
 mod demo;
+mod dump_history;
 mod evidence;
 mod export_proof;
 mod feed;
@@ -13,6 +14,7 @@ mod gateway;
 mod grant;
 mod inclusion;
 mod init;
+mod mirror;
 mod node;
 mod open_account;
 mod request;
@@ -46,6 +48,8 @@ pub enum Command {
     Init(init::Arguments),
     /// Run a validator
     Node(node::Arguments),
+    /// Follow and replay the whole ledger without a vote, and serve its history
+    Mirror(mirror::Arguments),
     /// Replace a member's transfer, validator or admin key, also a lost or stolen one
     RotateKey(silverbrook_admin::rotation::RotateArguments),
     /// Stop a stolen transfer key at once
@@ -63,7 +67,7 @@ pub enum Command {
     Token(token::Arguments),
     /// Show a validator's heights and peers, and what delays finality
     Status(status::Arguments),
-    /// Export, verify or prune a validator's history
+    /// Export, verify or prune a validator's history, or dump a mirror's
     #[command(subcommand)]
     History(storage::HistoryArguments),
     /// Back up or restore a validator's data
@@ -117,6 +121,7 @@ impl Command {
             Self::Genesis(arguments) => arguments.run(),
             Self::Init(arguments) => arguments.run(),
             Self::Node(arguments) => arguments.run(),
+            Self::Mirror(arguments) => block_on(arguments.run()),
             Self::Gateway(arguments) => block_on_threads(MAX_GATEWAY_THREADS, arguments.run()),
             Self::RotateKey(arguments) => block_on(arguments.run()),
             Self::RevokeKey(arguments) => block_on(arguments.run()),

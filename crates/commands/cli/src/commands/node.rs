@@ -34,24 +34,28 @@ impl Arguments {
             wait_for_resources(&config)?;
             result = run_node(config, &self.config);
         }
-        match result {
-            // A service manager must not restart the validator for these.
-            Err(
-                error @ (NodeError::Config(_)
-                | NodeError::DiscardedSeal { .. }
-                | NodeError::Storage(
-                    StorageError::DiscardedHeight { .. }
-                    | StorageError::OtherLedger { .. }
-                    | StorageError::BackupAsDataDirectory { .. }
-                    | StorageError::UnfinishedRestore { .. },
-                )
-                | NodeError::File { .. }
-                | NodeError::Genesis(_)
-                | NodeError::NotValidator { is_final: true, .. }
-                | NodeError::RulesVersion { .. }
-                | NodeError::ProofParameters { .. }),
-            ) => Err(InputError(error.to_string()).into()),
-            result => Ok(result?),
-        }
+        convert_node_result(result)
+    }
+}
+
+pub fn convert_node_result(result: Result<(), NodeError>) -> anyhow::Result<()> {
+    match result {
+        // A service manager must not restart the process for these.
+        Err(
+            error @ (NodeError::Config(_)
+            | NodeError::DiscardedSeal { .. }
+            | NodeError::Storage(
+                StorageError::DiscardedHeight { .. }
+                | StorageError::OtherLedger { .. }
+                | StorageError::BackupAsDataDirectory { .. }
+                | StorageError::UnfinishedRestore { .. },
+            )
+            | NodeError::File { .. }
+            | NodeError::Genesis(_)
+            | NodeError::NotValidator { is_final: true, .. }
+            | NodeError::RulesVersion { .. }
+            | NodeError::ProofParameters { .. }),
+        ) => Err(InputError(error.to_string()).into()),
+        result => Ok(result?),
     }
 }

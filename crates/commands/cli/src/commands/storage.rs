@@ -11,7 +11,7 @@ use silverbrook_node::{NodeConfig, NodeError, prove_archived_heights};
 use silverbrook_storage::{self as storage, PrunePolicy, StorageError};
 use silverbrook_types::{EpochHistory, GenesisDescriptor, Height};
 
-use super::verify_history;
+use super::{dump_history, verify_history};
 use crate::error::{InputContext, InputError, ensure_input};
 use crate::files::{print_json, read_json};
 
@@ -33,6 +33,8 @@ pub enum HistoryArguments {
     },
     /// Check the certificates and requests of archives, and replay them to every state root, offline
     Verify(verify_history::Arguments),
+    /// Write all transfers that a mirror has replayed, as CSV or JSON lines
+    Dump(dump_history::Arguments),
     /// Verify archives, then delete the old history that they hold, except what state sync needs
     Prune {
         #[command(flatten)]
@@ -167,6 +169,7 @@ impl HistoryArguments {
                 })
             }
             Self::Verify(arguments) => arguments.run(),
+            Self::Dump(arguments) => arguments.run(),
         }
     }
 }

@@ -12,12 +12,13 @@ use silverbrook_audit::{HistoryError, HistoryVerifier, RuleViolation};
 use silverbrook_cli_support::genesis_directory::ACCOUNTS_FILE;
 use silverbrook_cli_support::output_guard::has_header;
 use silverbrook_state::State;
-use silverbrook_storage::{self as storage, TransferRecord};
+use silverbrook_storage as storage;
 use silverbrook_types::{
-    AccountId, Amount, Digest, EpochHistory, FinalityHeader, FinalizedBatch, GenesisDescriptor,
-    GenesisRoot, Height, MemberIndex, Operation, RequestId, StateRoot, decode_accounts_file,
+    Digest, EpochHistory, FinalityHeader, FinalizedBatch, GenesisDescriptor, GenesisRoot, Height,
+    StateRoot, decode_accounts_file,
 };
 
+use super::dump_history::TransferRow;
 use crate::error::{InputContext, InputError, ensure_input};
 use crate::files::{OutputFile, print_json, read_file, read_json};
 use crate::repeated_keys::{KeyLog, RepeatedKey};
@@ -64,21 +65,6 @@ struct Report {
     /// Present with `--allow-repeated-keys`.
     #[serde(skip_serializing_if = "Option::is_none")]
     repeated_key_count: Option<u64>,
-}
-
-#[derive(Serialize)]
-struct TransferRow {
-    height: Height,
-    index: u32,
-    timestamp_ms: u64,
-    member: MemberIndex,
-    request_id: RequestId,
-    from: AccountId,
-    to: AccountId,
-    amount: Amount,
-    reference: String,
-    linked: bool,
-    status: &'static str,
 }
 
 impl Arguments {
@@ -132,9 +118,7 @@ impl Arguments {
             report.operation_count += batch.outcomes.len() as u64;
             progress.set_message(format!("verified height {height}"));
             let Some(writer) = &mut writer else { return Ok(()) };
-            let mut rows = storage::list_transfers(batch)
-                .filter(|record| !Operation::Transfer(record.transfer).is_placeholder())
-                .map(TransferRow::from);
+            let mut rows = storage::list_user_transfers(batch).map(TransferRow::from);
             rows.try_for_each(|row| writer.serialize(row)).context("cannot write --transfers")
         };
 
@@ -228,25 +212,4 @@ fn check_adjacent(verifier: &HistoryVerifier, height: Height) -> Result<(), Inpu
         parent.height
     );
     Ok(())
-}
-
-impl From<TransferRecord> for TransferRow {
-    fn from(record: TransferRecord) -> Self {
-        let TransferRecord {
-            position, timestamp_ms, request, transfer, reference, outcome, ..
-        } = record;
-        Self {
-            height: position.height,
-            index: position.index,
-            timestamp_ms,
-            member: request.member,
-            request_id: request.id,
-            from: transfer.from,
-            to: transfer.to,
-            amount: transfer.amount,
-            reference: silverbrook_types::format_cell(&reference.to_string()),
-            linked: transfer.linked,
-            status: outcome.as_str(),
-        }
-    }
 }

@@ -13,10 +13,10 @@ use silverbrook_api::{Activity, EmptyQuery, ErrorCode, NodeStatus, paths};
 use silverbrook_read_api::ApiError;
 
 use super::{Api, ApiState, build_openapi_document};
+use crate::metrics::METRICS_CONTENT_TYPE;
 use crate::status::build_status;
 use crate::status_metrics::StatusMetrics;
 
-const METRICS_CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 /// The status page loads nothing from elsewhere, and runs no inline script.
 const CONTENT_SECURITY_POLICY: &str = "default-src 'self'; img-src data:; frame-ancestors 'none'";
 pub(super) const ASSETS: [(&str, &str, &str); 6] = [

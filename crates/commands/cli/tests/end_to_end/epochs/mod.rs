@@ -9,6 +9,7 @@ pub mod grants;
 mod key_files;
 mod keys;
 pub mod members;
+mod mirror;
 mod removal;
 pub mod restart;
 mod restart_backups;

@@ -19,7 +19,12 @@ use crate::harness::{Devnet, Process, Workspace, lock_machine, wait_until};
 const FEED: &str = "feed --cluster net --member 0 --timeout 300";
 
 /// Halts the ledger at `height`, and restarts it. Returns the height of the restart.
-fn restart_ledger(workspace: &Workspace, devnet: &mut Devnet, height: u64, lost: &[usize]) -> u64 {
+pub(super) fn restart_ledger(
+    workspace: &Workspace,
+    devnet: &mut Devnet,
+    height: u64,
+    lost: &[usize],
+) -> u64 {
     halt_ledger(workspace, devnet, height, lost);
     let proposer = (0..4).max_by_key(|&index| propose_restart(workspace, index)).unwrap();
     let restart_height = propose_restart(workspace, proposer);
@@ -34,7 +39,7 @@ fn wait_for_line_or_exit(feed: &mut Process, height: u64) {
 }
 
 /// Returns the height of the first transfer above `height`.
-fn submit_transfers_past(workspace: &Workspace, height: u64) -> u64 {
+pub(super) fn submit_transfers_past(workspace: &Workspace, height: u64) -> u64 {
     std::iter::repeat_with(|| submit_transfer(workspace, 0, ""))
         .find(|&saved| saved > height)
         .unwrap()
