@@ -19,6 +19,7 @@ use crate::archive_worker::ArchiveWorker;
 use crate::{ReadStore, StorageConfig};
 
 const SNAPSHOT_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+const TABLE_INTERVAL: Duration = Duration::from_secs(60);
 /// From the end of one scan to the start of the next.
 const SCAN_INTERVAL: Duration = Duration::from_secs(60);
 /// A terabyte takes 35 hours.
@@ -59,6 +60,14 @@ pub fn start_maintenance(handles: &Arc<Handles>) -> Result<(), NodeError> {
     spawn_periodic_task(handles, "storage_scan", (SCAN_INTERVAL, never()), move |supervisor| {
         let repaired = shared.storage.write_epochs(&shared.epochs);
         scan_storage(&shared.storage, supervisor).and(repaired)
+    })?;
+    let shared = handles.clone();
+    spawn_periodic_task(handles, "balance_tables", (TABLE_INTERVAL, never()), move |supervisor| {
+        let read_store = &shared.read_store;
+        let size = read_store.read().map(|it| (it.height(), it.state.account_count()));
+        let get_current = || read_store.read().map(|current| current.create_snapshot());
+        let progress = |_| check_stop(supervisor);
+        shared.storage.maintain_balance_tables(size.unwrap_or_default(), get_current, &progress)
     })?;
     let (config, shared) = (&handles.config, handles.clone());
     let Some(directory) = config.archive_dir.clone() else { return Ok(()) };

@@ -264,6 +264,24 @@ impl HeightLog {
         excess.map_or(0, |heights| heights.end)
     }
 
+    /// About the size of `heights` in the sealed segments.
+    pub fn estimate_bytes(&self, heights: Range<u64>) -> u64 {
+        if heights.is_empty() {
+            return 0;
+        }
+        let table = self.table.read();
+        let sources = table.sources.overlapping(&heights);
+        let sources = Vec::from_iter(sources.map(|(share, all)| (share.clone(), all.clone())));
+        drop(table);
+        let sizes = sources.into_iter().map(|(share, segment)| {
+            let path = self.directory.path.join(format_range_name(&segment, EXTENSION));
+            let height_count = share.end.min(heights.end) - share.start.max(heights.start);
+            path.metadata().map_or(0, |found| found.len()) * height_count
+                / (segment.end - segment.start)
+        });
+        sizes.sum()
+    }
+
     /// Deletes the sealed segments that hold only heights below `height`.
     pub fn remove_below(&self, height: u64) -> Result<()> {
         let removed: Vec<_> = {

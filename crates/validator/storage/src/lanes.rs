@@ -294,7 +294,7 @@ pub(crate) fn collect_lane(
 
 /// Uses at most half of the cores. The threads inherit the caller's priority, which a shared pool's
 /// would not.
-fn map_in_parallel<T: Send>(
+pub(crate) fn map_in_parallel<T: Send>(
     heights: &[Height],
     read: impl Fn(Height) -> Result<T> + Sync,
 ) -> Result<Vec<T>> {

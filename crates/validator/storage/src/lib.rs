@@ -16,6 +16,7 @@ mod archive;
 mod archive_directory;
 mod archive_series;
 mod backup;
+mod balance_tables;
 mod batch_cache;
 mod blobs;
 mod codec;

@@ -9,7 +9,17 @@ use silverbrook_types::{
 };
 
 use crate::index::{ACCOUNT_COUNT_KEY, get_account_key};
+use crate::lanes::map_in_parallel;
 use crate::{Result, Snapshot, Storage};
+
+/// A byte of history takes about this many times as long to undo as a byte of the index.
+const BATCH_COST_FACTOR: u64 = 2;
+const GROUP_HEIGHTS: usize = 128;
+/// Each step lists the tables.
+const GROUPS_PER_STEP: usize = 8;
+
+/// The balance changes of one batch, and the number of accounts that it has opened.
+type BatchChanges = (Vec<(AccountId, i64)>, usize);
 
 /// A quota as genesis or a seal set it.
 pub(crate) struct QuotaGrant {
@@ -31,15 +41,33 @@ impl QuotaGrant {
 }
 
 impl Storage {
-    /// Moves `snapshot` towards the lower `height`, by the heights of one index file. Call it until
-    /// the snapshot has that height.
+    /// Moves `snapshot` towards the lower `height`, by one step of bounded cost. Call it until the
+    /// snapshot has that height.
     pub fn rewind_snapshot(&self, snapshot: &mut Snapshot, height: Height) -> Result<()> {
         snapshot.grants = GrantTable::default();
-        if let Some(genesis) = self.read_genesis_below_gap(height, snapshot.height)? {
+        if let Some(table) = self.read_first_table(height..snapshot.height)?
+            && let Some(opened_count) = snapshot.accounts.len().checked_sub(table.accounts.len())
+        {
+            snapshot.undo_openings(opened_count);
+            (snapshot.accounts, snapshot.height) = (table.accounts, table.height);
+            return Ok(());
+        } else if let Some(genesis) = self.read_genesis_below_gap(height, snapshot.height)? {
             return self.replay_from_genesis(snapshot, &genesis, height);
         }
         let view = self.collect_view(height.next()..=snapshot.height)?;
         let heights = view.get_last_start().max(height.next().0)..snapshot.height.next().0;
+        let log = &self.store.history.log;
+        if BATCH_COST_FACTOR * log.estimate_bytes(heights.clone()) < view.count_last_bytes()
+            && log.get_stored().gaps(&heights).next().is_none()
+        {
+            let height = Height(heights.start).previous();
+            for _ in 0..GROUPS_PER_STEP {
+                if snapshot.height > height {
+                    self.undo_last_batches(snapshot, height)?;
+                }
+            }
+            return Ok(());
+        }
         let end_key = get_account_key(AccountId(snapshot.accounts.len() as u32));
         view.visit_changes(end_key, heights.clone(), |key, change| {
             snapshot.undo_change(AccountId(key as u32), change);
@@ -47,6 +75,17 @@ impl Storage {
         let opened_count = view.sum_changes(ACCOUNT_COUNT_KEY, heights.clone())?;
         snapshot.undo_openings(opened_count as usize);
         snapshot.height = Height(heights.start).previous();
+        Ok(())
+    }
+
+    /// Moves `snapshot` towards the lower `height`, by one group of batches.
+    pub(crate) fn undo_last_batches(&self, snapshot: &mut Snapshot, height: Height) -> Result<()> {
+        let heights = (height.next().0..=snapshot.height.0).rev().take(GROUP_HEIGHTS).map(Height);
+        let read_changes = |height| Ok(list_changes(&self.store.history.read_batch(height)?));
+        for changes in map_in_parallel(&Vec::from_iter(heights), read_changes)? {
+            let opened_count = snapshot.undo_changes(changes);
+            snapshot.undo_openings(opened_count);
+        }
         Ok(())
     }
 
@@ -157,19 +196,17 @@ impl Snapshot {
         self.grants = GrantTable::default();
         let mut opened_count = 0;
         for finalized in batches {
-            let finalized = finalized?;
-            for (signed, &outcome) in
-                finalized.batch.collect_operations().iter().zip(&finalized.outcomes)
-            {
-                for (account, change) in signed.operation.list_balance_changes(outcome) {
-                    self.undo_change(account, change);
-                }
-                opened_count += usize::from(matches!(outcome, RowOutcome::Opened(_)));
-            }
-            self.height = self.height.previous();
+            opened_count += self.undo_changes(list_changes(&finalized?));
         }
         self.undo_openings(opened_count);
         Ok(())
+    }
+
+    /// Returns the number of opened accounts, which the caller removes.
+    fn undo_changes(&mut self, (changes, opened_count): BatchChanges) -> usize {
+        changes.into_iter().for_each(|(account, change)| self.undo_change(account, change));
+        self.height = self.height.previous();
+        opened_count
     }
 
     fn undo_change(&mut self, account: AccountId, change: i64) {
@@ -179,7 +216,18 @@ impl Snapshot {
 
     pub(crate) fn undo_openings(&mut self, opened_count: usize) {
         for account in self.accounts.drain(self.accounts.len() - opened_count..) {
-            self.quotas[account.owner.as_usize()] += 1;
+            // A table of past balances has no quotas.
+            if let Some(quota) = self.quotas.get_mut(account.owner.as_usize()) {
+                *quota += 1;
+            }
         }
     }
+}
+
+fn list_changes(finalized: &FinalizedBatch) -> BatchChanges {
+    let rows = finalized.batch.collect_operations().into_iter().zip(&finalized.outcomes);
+    let changes = rows.flat_map(|(row, &outcome)| row.operation.list_balance_changes(outcome));
+    let opened =
+        finalized.outcomes.iter().filter(|outcome| matches!(outcome, RowOutcome::Opened(_)));
+    (changes.collect(), opened.count())
 }

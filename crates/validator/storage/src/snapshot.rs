@@ -189,6 +189,10 @@ impl Snapshots {
         replaced.into_iter().try_for_each(|height| self.0.remove(&format_damaged_name(height)))
     }
 
+    pub fn remove_damaged(&self) -> Result<()> {
+        self.list_damaged()?.into_iter().try_for_each(|it| self.0.remove(&format_damaged_name(it)))
+    }
+
     /// Renames a damaged snapshot, so that it does not count among those kept. It is deleted only
     /// once another snapshot replaces it.
     fn quarantine_if_damaged<T>(&self, height: Height, result: Result<T>) -> Result<Option<T>> {

@@ -12,6 +12,7 @@ use silverbrook_types::{
 };
 
 use crate::backup::check_not_backup;
+use crate::balance_tables::TABLES_NAME;
 use crate::batch_cache::BatchCache;
 use crate::blobs::{AggregateCache, EVIDENCE_NAME};
 use crate::disk::{Directory, DirectoryLock};
@@ -44,6 +45,8 @@ pub struct Options {
     pub voting_log_bytes: u64,
     /// The number of index entries, of 24 bytes each, that are buffered before they are written.
     pub index_buffer_entries: usize,
+    /// The least history between two tables of past balances.
+    pub min_table_interval_bytes: u64,
     /// Runs first on each thread that maintains the index, for example to lower its priority.
     pub prepare_worker: fn(),
 }
@@ -101,6 +104,7 @@ impl Default for Options {
             proof_segment_bytes: 16 << 20,
             voting_log_bytes: 16 << 20,
             index_buffer_entries: 1 << 18,
+            min_table_interval_bytes: 256 << 20,
             prepare_worker: || {},
         }
     }
@@ -139,6 +143,9 @@ impl Storage {
         // These come first because they free space.
         for name in [".", HISTORY_NAME, SNAPSHOTS_NAME, INDEX_NAME, EVIDENCE_NAME] {
             root.get_child(name).prepare()?;
+        }
+        if directory.join(TABLES_NAME).exists() {
+            root.get_child(TABLES_NAME).prepare()?;
         }
         if marker.is_some() {
             // Raises its version, so that an older release refuses what follows instead of repairing it.
@@ -361,7 +368,7 @@ impl Storage {
                 Some(HISTORY_NAME) => usage.history_bytes += bytes,
                 Some(PROOFS_NAME) => usage.proof_bytes += bytes,
                 Some(INDEX_NAME) => usage.index_bytes += bytes,
-                Some(SNAPSHOTS_NAME) => usage.snapshot_bytes += bytes,
+                Some(SNAPSHOTS_NAME | TABLES_NAME) => usage.snapshot_bytes += bytes,
                 _ => {}
             }
         }

@@ -186,7 +186,7 @@ fn are_adjacent(left: &Arc<Part>, right: &Arc<Part>) -> bool {
     left.heights.end == right.heights.start
 }
 
-fn count_bytes(part: &Part) -> u64 {
+pub(super) fn count_bytes(part: &Part) -> u64 {
     match &part.source {
         Source::Run(run) => run.trailer.page_count.max(1) * PAGE_BYTES,
         Source::Buffer(_) => 0,

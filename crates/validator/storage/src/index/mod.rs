@@ -267,6 +267,11 @@ impl View<'_> {
         self.parts.last().map_or(0, |(share, _)| share.start)
     }
 
+    /// The size of the last part's file, of which [`Self::visit_changes`] reads most for any height.
+    pub fn count_last_bytes(&self) -> u64 {
+        self.parts.last().map_or(0, |(_, part)| maintenance::count_bytes(part))
+    }
+
     fn intersect(
         &self,
         heights: Range<u64>,

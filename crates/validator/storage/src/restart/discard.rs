@@ -6,6 +6,7 @@ use itertools::Itertools;
 use silverbrook_types::{Digest, Epoch, EpochHistory, Height, VerificationError};
 
 use super::LockedDirectory;
+use crate::balance_tables::TABLES_NAME;
 use crate::blobs::{AGGREGATE_NAME, read_aggregate_height};
 use crate::disk::{Directory, format_range_name, mutate};
 use crate::epochs::{EPOCHS_NAME, read_seals};
@@ -24,7 +25,8 @@ use crate::{Result, Storage, StorageError};
 
 const LOG_NAMES: [&str; 2] = [HISTORY_NAME, PROOFS_NAME];
 /// The directories whose files derive from the history, and are named after their heights.
-const DERIVED_NAMES: [&str; 4] = [SNAPSHOTS_NAME, INDEX_NAME, OWN_INDEX_NAME, OWN_LOG_NAME];
+const DERIVED_NAMES: [&str; 5] =
+    [SNAPSHOTS_NAME, TABLES_NAME, INDEX_NAME, OWN_INDEX_NAME, OWN_LOG_NAME];
 
 impl Storage {
     /// Fails if `epochs` has a restart, after its first `stored_count` seals, that discards stored data.

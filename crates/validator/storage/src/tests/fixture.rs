@@ -152,6 +152,7 @@ impl Ledger {
             proof_segment_bytes: 1000,
             voting_log_bytes: 1500,
             index_buffer_entries: 300,
+            min_table_interval_bytes: 10_000,
             ..Options::default()
         };
         let (storage, recovered) = Storage::open(directory, self.get_root(), options)?;

@@ -2,6 +2,7 @@
 
 mod archives;
 mod backups;
+mod balance_tables;
 mod crashes;
 mod damage;
 pub(crate) mod faults;
