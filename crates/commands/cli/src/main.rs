@@ -13,6 +13,7 @@ mod paying;
 mod reference;
 mod repeated_keys;
 mod submitter;
+mod verification_state;
 
 use std::io::{IsTerminal, Write};
 use std::process::ExitCode;

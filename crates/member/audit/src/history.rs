@@ -3,18 +3,23 @@
 //! A bundle shows that some valid history leads to one state. This check covers the history that
 //! was certified, at a cost linear in its length, and trusts no quorum for any rule.
 
+mod checkpoint;
+
+use rayon::prelude::*;
 use silverbrook_circuit2::compute_leaf;
-use silverbrook_circuit2::history::{PathError, append_leaf};
+use silverbrook_circuit2::history::append_leaf;
 use silverbrook_executor::{ExecutionError, compute_outcomes};
 use silverbrook_mempool::{KeyWindow, OrderedRequests};
 use silverbrook_state::State;
 use silverbrook_types::limits::KEY_WINDOW_MS;
 use silverbrook_types::{
-    AccountOwners, BatchError, BatchKeys, Digest, EpochHistory, FinalityHeader, FinalizedBatch,
+    AccountOwners, BatchError, BatchKeys, EpochHistory, FinalityHeader, FinalizedBatch,
     GenesisRoot, GrantRootError, GrantTable, HeaderVersion, Height, HistoryEntry, Lane, LaneError,
     LaneState, LaneTable, ProvedBatch, RecoveredState, RequestKey, RowOutcome, StateRoot,
     Transition,
 };
+
+pub use self::checkpoint::ReplayCheckpoint;
 
 const LANES: [Lane; 2] = [Lane::Keys, Lane::Rows];
 
@@ -110,21 +115,33 @@ impl HistoryVerifier {
         let lanes = LaneState::recover(header, recovered.lane_batches.make_contiguous(), &owners)?;
         let history =
             recovered.lane_batches.back().and_then(|last| last.history.as_deref().cloned());
+        let replay = Replay { state, lanes, owners, history };
+        let RecoveredState { grants, recent_requests, recent_keys, .. } = recovered;
+        Ok(Self::from_replay(epochs, replay, grants, recent_requests, recent_keys.into()))
+    }
+
+    fn from_replay(
+        epochs: EpochHistory,
+        replay: Replay,
+        grants: GrantTable,
+        recent_requests: Vec<(RequestKey, u64)>,
+        recent_keys: Vec<BatchKeys>,
+    ) -> Self {
+        let create_window =
+            |lane| KeyWindow::new(recent_keys.iter().map(|it| select_lane(it, lane)));
         let mut verifier = Self {
-            parent: Some(header),
+            parent: Some(replay.lanes.header),
             is_resumed: true,
-            lane_windows: LANES.map(|lane| {
-                KeyWindow::new(recovered.recent_keys.iter().map(|keys| select_lane(keys, lane)))
-            }),
-            key_window: KeyWindow::new(recovered.recent_keys),
-            grants: Some(recovered.grants),
-            replay: Some(Replay { state, lanes, owners, history }),
+            lane_windows: LANES.map(create_window),
+            key_window: KeyWindow::new(recent_keys),
+            grants: Some(grants),
+            replay: Some(replay),
             ..Self::without_replay(epochs)
         };
-        for (key, expiry_ms) in recovered.recent_requests {
+        for (key, expiry_ms) in recent_requests {
             verifier.ordered_requests.insert_finalized(key, expiry_ms);
         }
-        Ok(verifier)
+        verifier
     }
 
     /// Checks the requests from any height, but no outcome, no state root and no repetition of a
@@ -154,11 +171,42 @@ impl HistoryVerifier {
     }
 
     /// Returns the verifier for the next height.
-    pub fn verify_batch(mut self, finalized: &FinalizedBatch) -> Result<Self, HistoryError> {
-        let height = finalized.header().height;
-        self.run_checks(finalized).map_err(|violation| HistoryError { height, violation })?;
-        self.parent = Some(*finalized.header());
-        Ok(self)
+    pub fn verify_batch(self, finalized: &FinalizedBatch) -> Result<Self, HistoryError> {
+        self.verify_batches(&[finalized])
+    }
+
+    /// Checks consecutive `batches` on the current rayon pool, and fails with the lowest invalid one.
+    pub fn verify_batches(mut self, batches: &[&FinalizedBatch]) -> Result<Self, HistoryError> {
+        let (epochs, mut replay) = (self.epochs.clone(), self.replay.take());
+        let check_requests = |finalized: &&FinalizedBatch| {
+            let FinalityHeader { height, timestamp_ms, .. } = *finalized.header();
+            let result = finalized.batch.check(&epochs.get_epoch_at(height).members, timestamp_ms);
+            result.err().map(|error| HistoryError { height, violation: error.into() })
+        };
+        let (replay_error, (request_error, window_error)) = rayon::join(
+            || {
+                replay
+                    .as_mut()
+                    .and_then(|replay| replay.apply_batches(epochs.genesis_root(), batches))
+            },
+            || {
+                rayon::join(
+                    || batches.par_iter().find_map_first(check_requests),
+                    || find_first_error(batches, |finalized| self.check_against_parents(finalized)),
+                )
+            },
+        );
+        // Of the violations at one height, the others may follow from a wrong parent or a duplicate.
+        let is_primary = |error: &mut HistoryError| {
+            use RuleViolation::{Batch, Parent, Timestamp};
+            matches!(
+                error.violation,
+                Parent(_) | Timestamp { .. } | Batch(BatchError::Duplicate(_))
+            )
+        };
+        let mut window_error = window_error;
+        let errors = [window_error.take_if(is_primary), request_error, window_error, replay_error];
+        select_lowest(errors).map_or(Ok(Self { replay, ..self }), Err)
     }
 
     pub fn get_last_header(&self) -> Option<&FinalityHeader> {
@@ -170,23 +218,13 @@ impl HistoryVerifier {
         self.replay.as_ref().map(|replay| replay.state.root())
     }
 
-    fn run_checks(&mut self, finalized: &FinalizedBatch) -> Result<(), RuleViolation> {
-        let header = finalized.header();
-        self.parent.iter().try_for_each(|parent| check_parent(header, parent))?;
+    fn check_against_parents(&mut self, finalized: &FinalizedBatch) -> Result<(), RuleViolation> {
+        self.parent.iter().try_for_each(|parent| check_parent(finalized.header(), parent))?;
         self.check_duplicates(finalized)?;
-        let epoch = self.epochs.get_epoch_at(header.height);
-        let (request_result, replay_result) = rayon::join(
-            || finalized.batch.check(&epoch.members, header.timestamp_ms),
-            || {
-                self.replay.iter_mut().try_for_each(|replay| {
-                    replay.apply_batch(self.epochs.genesis_root(), finalized)
-                })
-            },
-        );
-        request_result?;
         self.check_idempotency_keys(finalized)?;
         self.check_grants(finalized)?;
-        replay_result
+        self.parent = Some(*finalized.header());
+        Ok(())
     }
 
     fn check_grants(&mut self, finalized: &FinalizedBatch) -> Result<(), RuleViolation> {
@@ -251,57 +289,108 @@ impl HistoryVerifier {
 }
 
 impl Replay {
-    /// Returns the history root after `finalized`, which is not executed yet. A history never ends.
-    fn append_history(
+    /// The tree, the lanes and the history accumulator depend on each other only through the certified
+    /// headers and outcomes, so they advance at the same time.
+    fn apply_batches(
         &mut self,
         genesis_root: GenesisRoot,
-        finalized: &FinalizedBatch,
-    ) -> Result<Option<Digest>, PathError> {
-        let FinalityHeader { height, state_root: new_root, history_root, .. } = *finalized.header();
-        if history_root.is_none() && self.history.is_none() {
-            return Ok(None);
-        }
-        let transition =
-            Transition { genesis_root, height, previous_root: self.state.root(), new_root };
-        let input = finalized.batch.collect_input();
-        let statement =
-            input.create_statement(self.state.quotas().len(), transition, &finalized.outcomes);
-        let (entry, root) = append_leaf(self.history.as_ref(), compute_leaf(&statement)?.1)?;
-        self.history = Some(entry);
-        Ok(Some(root))
+        batches: &[&FinalizedBatch],
+    ) -> Option<HistoryError> {
+        let Self { state, lanes, owners, history } = self;
+        let start = (state.root(), state.quotas().len());
+        let (state_error, (history_error, lane_error)) = rayon::join(
+            || find_first_error(batches, |finalized| execute_operations(state, finalized)),
+            || {
+                rayon::join(
+                    || append_history(history, genesis_root, start, batches),
+                    || {
+                        find_first_error(batches, |finalized| {
+                            advance_lanes(lanes, owners, finalized)
+                        })
+                    },
+                )
+            },
+        );
+        select_lowest([state_error, history_error, lane_error])
     }
+}
 
-    fn apply_batch(
-        &mut self,
-        genesis_root: GenesisRoot,
-        finalized: &FinalizedBatch,
-    ) -> Result<(), RuleViolation> {
-        let history_root = self.append_history(genesis_root, finalized);
-        execute_operations(&mut self.state, finalized)?;
-        let header = finalized.header();
-        if history_root != Ok(header.history_root) {
-            return Err(RuleViolation::HistoryRoot);
-        }
-        let version = if header.lanes.is_some() { HeaderVersion::V2 } else { HeaderVersion::V1 };
-        let proved = ProvedBatch {
-            epoch: header.epoch,
-            batch_id: header.batch_id,
-            round: header.round,
-            timestamp_ms: header.timestamp_ms,
-            batch: &finalized.batch,
-            batch_digest: header.batch_digest,
-            outcomes: &finalized.outcomes,
-            state_root: header.state_root,
-            receipt_root: header.receipt_root,
-            history_root: header.history_root,
-            grant_root: header.grant_root,
+/// Stops at the first batch for which `check` fails.
+fn find_first_error(
+    batches: &[&FinalizedBatch],
+    mut check: impl FnMut(&FinalizedBatch) -> Result<(), RuleViolation>,
+) -> Option<HistoryError> {
+    batches.iter().find_map(|finalized| {
+        let height = finalized.header().height;
+        check(finalized).err().map(|violation| HistoryError { height, violation })
+    })
+}
+
+/// The first of the errors with the lowest height.
+fn select_lowest(errors: impl IntoIterator<Item = Option<HistoryError>>) -> Option<HistoryError> {
+    errors.into_iter().flatten().min_by_key(|error| error.height)
+}
+
+/// `start` is the state root and the member count before `batches`. A history never ends.
+fn append_history(
+    history: &mut Option<HistoryEntry>,
+    genesis_root: GenesisRoot,
+    start: (StateRoot, usize),
+    batches: &[&FinalizedBatch],
+) -> Option<HistoryError> {
+    let parents = Vec::from_iter(batches.iter().scan(start, |next, finalized| {
+        let new_member_count = finalized.batch.seal.as_ref().map_or(0, |it| it.count_new_members());
+        Some(std::mem::replace(next, (finalized.header().state_root, next.1 + new_member_count)))
+    }));
+    let leaves =
+        batches.par_iter().zip(parents).map(|(finalized, (previous_root, member_count))| {
+            let FinalityHeader { height, state_root: new_root, history_root, .. } =
+                *finalized.header();
+            history_root.map(|_| {
+                let transition = Transition { genesis_root, height, previous_root, new_root };
+                let input = finalized.batch.collect_input();
+                compute_leaf(&input.create_statement(member_count, transition, &finalized.outcomes))
+            })
+        });
+    let mut leaves = leaves.collect::<Vec<_>>().into_iter();
+    find_first_error(batches, |finalized| {
+        let Some(leaf) = leaves.next().flatten() else {
+            return history.is_none().then_some(()).ok_or(RuleViolation::HistoryRoot);
         };
-        self.lanes = self.lanes.derive_next(version, proved, &mut self.owners)?;
-        if self.lanes.header != *header {
-            return Err(LaneError::Root(header.height).into());
-        }
+        let appended = leaf.ok().and_then(|(_, leaf)| append_leaf(history.as_ref(), leaf).ok());
+        let (entry, _) = appended
+            .filter(|(_, root)| Some(*root) == finalized.header().history_root)
+            .ok_or(RuleViolation::HistoryRoot)?;
+        *history = Some(entry);
         Ok(())
+    })
+}
+
+fn advance_lanes(
+    lanes: &mut LaneState,
+    owners: &mut AccountOwners,
+    finalized: &FinalizedBatch,
+) -> Result<(), RuleViolation> {
+    let header = finalized.header();
+    let version = if header.lanes.is_some() { HeaderVersion::V2 } else { HeaderVersion::V1 };
+    let proved = ProvedBatch {
+        epoch: header.epoch,
+        batch_id: header.batch_id,
+        round: header.round,
+        timestamp_ms: header.timestamp_ms,
+        batch: &finalized.batch,
+        batch_digest: header.batch_digest,
+        outcomes: &finalized.outcomes,
+        state_root: header.state_root,
+        receipt_root: header.receipt_root,
+        history_root: header.history_root,
+        grant_root: header.grant_root,
+    };
+    *lanes = lanes.derive_next(version, proved, owners)?;
+    if lanes.header != *header {
+        return Err(LaneError::Root(header.height).into());
     }
+    Ok(())
 }
 
 fn select_lane(keys: &BatchKeys, lane: Lane) -> BatchKeys {

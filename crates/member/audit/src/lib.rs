@@ -28,7 +28,7 @@ use silverbrook_types::{
 pub use self::error::AuditError;
 pub use self::evidence::HeightEvidence;
 pub use self::follower::{AuditedHeader, FollowError, Follower, HistoryViolation};
-pub use self::history::{HistoryError, HistoryVerifier, RuleViolation};
+pub use self::history::{HistoryError, HistoryVerifier, ReplayCheckpoint, RuleViolation};
 pub use self::inclusion::{
     InclusionError, MAX_PATH_BYTES, decode_path, encode_path, verify_operations,
 };

@@ -129,6 +129,11 @@ impl KeyWindow {
         KeySelection { window: self, keys: HashSet::new() }
     }
 
+    /// Oldest first.
+    pub fn iterate_batches(&self) -> impl Iterator<Item = &BatchKeys> {
+        self.batches.iter().map(|entry| &entry.batch)
+    }
+
     pub fn count_keys(&self) -> usize {
         self.heights.values().map(HashMap::len).sum()
     }

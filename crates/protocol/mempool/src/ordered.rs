@@ -62,6 +62,11 @@ impl OrderedRequests {
         self.unfinalized.contains_key(&key)
     }
 
+    /// With their expiries. Some may have expired.
+    pub fn iterate_finalized(&self) -> impl Iterator<Item = (RequestKey, u64)> {
+        self.finalized.iter().flatten().map(|request| (request.key, request.expiry_ms))
+    }
+
     pub fn append_unfinalized(&mut self, batch: &Batch) {
         self.unfinalized.extend(iterate_expiries(batch));
     }

@@ -151,16 +151,17 @@ pub(crate) fn replay_heights(
 ) -> Result<(), NodeError> {
     while let Some(first) = handles.supervisor.receive(queue) {
         let unchecked_count = verifier.count_unchecked_keys();
-        let mut group = Vec::new();
-        for finalized in [first].into_iter().chain(queue.try_iter()).take(QUEUE_CAPACITY) {
-            match pool.install(|| verifier.verify_batch(&finalized)) {
-                Ok(next) => verifier = next,
-                Err(error) => {
-                    store_batches(handles, group)?;
-                    return Err(NodeError::Halted(error.to_string()));
-                }
+        let mut group =
+            Vec::from_iter([first].into_iter().chain(queue.try_iter()).take(QUEUE_CAPACITY));
+        match pool
+            .install(|| verifier.verify_batches(&Vec::from_iter(group.iter().map(|it| &**it))))
+        {
+            Ok(next) => verifier = next,
+            Err(error) => {
+                group.retain(|finalized| finalized.header().height < error.height);
+                store_batches(handles, group)?;
+                return Err(NodeError::Halted(error.to_string()));
             }
-            group.push(finalized);
         }
         store_batches(handles, group)?;
         if verifier.count_unchecked_keys() > unchecked_count {

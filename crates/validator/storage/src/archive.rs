@@ -275,6 +275,11 @@ impl<'a> ArchiveReader<'a> {
         self.summary.first_height..self.summary.last_height.next()
     }
 
+    /// Of the file, up to the last batch that was read or skipped.
+    pub fn count_read_bytes(&self) -> u64 {
+        self.summary.bytes
+    }
+
     /// Before the first batch is read, skips those below `height` without verifying them.
     pub fn skip_below(&mut self, height: Height) -> Result<()> {
         while self.unread.start < height.0

@@ -1,7 +1,10 @@
 //! `history verify`: checks archives offline, trusting only the genesis root.
 
 use std::collections::BTreeMap;
-use std::path::PathBuf;
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+use std::sync::mpsc::{SyncSender, sync_channel};
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, anyhow, bail, ensure};
 use indicatif::ProgressBar;
@@ -21,9 +24,16 @@ use silverbrook_types::{
 use super::dump_history::TransferRow;
 use crate::error::{InputContext, InputError, ensure_input};
 use crate::files::{OutputFile, print_json, read_file, read_json};
-use crate::repeated_keys::{KeyLog, RepeatedKey};
+use crate::repeated_keys::{KeyLog, LogPosition, RepeatedKey, Repeats};
+use crate::verification_state::{Checkpoint, StateDirectory};
 
-const KEY_LOG_ERROR: &str = "cannot use temporary files for the keys; set TMPDIR to a larger disk";
+const KEY_LOG_ERROR: &str = "cannot use the files of the keys, in --state-dir or else TMPDIR";
+const OTHER_HISTORY: &str = "the archives contradict the header in --state-dir. If a restart of the \
+                             ledger has discarded that height, verify again with an empty --state-dir";
+const SAVE_INTERVAL: Duration = Duration::from_secs(30);
+/// The heights that are checked at the same time.
+const GROUP_HEIGHTS: usize = 64;
+const DAY_MS: u64 = 24 * 3_600_000;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -48,13 +58,24 @@ pub struct Arguments {
     /// Only count the idempotency keys and request ids that took effect twice, and the ignored row guards, instead of failing
     #[arg(long)]
     allow_repeated_keys: bool,
+    /// A key counts as repeated if it took effect at most this long before. The keys of up to twice this period take 38 bytes each on disk
+    #[arg(long, value_name = "DAYS", default_value_t = storage::DEFAULT_MIN_HISTORY_DAYS)]
+    #[arg(value_parser = clap::value_parser!(u16).range(1..))]
+    key_retention_days: u16,
+    /// Save the progress here every 30 s, and continue from it. The heights before it are not read again, so keep it where only you can write
+    #[arg(long, value_name = "DIR", conflicts_with_all = ["no_replay", "transfers"])]
+    state_dir: Option<PathBuf>,
 }
 
 #[derive(Default, Serialize)]
 struct Report {
     first_height: Option<Height>,
     last_height: Option<Height>,
+    /// The height through which an earlier run has verified.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    resumed_height: Option<Height>,
     operation_count: u64,
+    /// Of the archives that this run has read.
     bytes: u64,
     /// Of the last height, for comparison with an audit.
     header_digest: Option<Digest>,
@@ -65,6 +86,23 @@ struct Report {
     /// Present with `--allow-repeated-keys`.
     #[serde(skip_serializing_if = "Option::is_none")]
     repeated_key_count: Option<u64>,
+}
+
+struct Verification<'a> {
+    arguments: &'a Arguments,
+    epochs: &'a EpochHistory,
+    state: Option<StateDirectory>,
+    /// `None` before the first batch.
+    verifier: Option<HistoryVerifier>,
+    key_log: KeyLog,
+    /// Those that `verifier` has not counted.
+    earlier_unchecked_count: u64,
+    /// Each archive is a hash chain, so overlapping ones agree if they do at each one's last height.
+    last_digests: BTreeMap<Height, Option<Digest>>,
+    writer: Option<csv::Writer<OutputFile>>,
+    report: Report,
+    save_at: Instant,
+    progress: ProgressBar,
 }
 
 impl Arguments {
@@ -79,88 +117,37 @@ impl Arguments {
             epochs.genesis_root(),
             self.genesis_root
         );
+        let state =
+            self.state_dir.as_ref().map(|path| StateDirectory::open(path, self.genesis_root));
+        let (state, temporary) = (state.transpose()?, tempfile::tempdir().context(KEY_LOG_ERROR)?);
         let create_output =
             |path| OutputFile::create(path, has_header("height,index,timestamp_ms,member,"));
         let output = self.transfers.as_deref().map(create_output).transpose()?;
-        let mut writer =
-            output.map(|output| create_csv_writer().has_headers(true).from_writer(output));
-        let (mut verifier, progress) = (None, ProgressBar::new_spinner());
+        let writer = output.map(|output| create_csv_writer().has_headers(true).from_writer(output));
         let archives = self.archive.iter().map(|path| storage::list_archives(path, &epochs));
         let archives: Vec<_> = archives.flatten_ok().try_collect()?;
-        // Each archive is a hash chain, so overlapping ones agree if they do at each one's last height.
-        let mut last_digests =
-            BTreeMap::from_iter(archives.iter().map(|(_, heights)| (heights.end.previous(), None)));
-        let (mut report, mut key_log) = (Report::default(), KeyLog::new().context(KEY_LOG_ERROR)?);
-        let mut verify_batch = |batch: &FinalizedBatch| -> anyhow::Result<()> {
-            let height = batch.header().height;
-            if let Some(known_digest) = last_digests.get_mut(&height) {
-                let digest = batch.header().compute_digest();
-                ensure!(
-                    *known_digest.get_or_insert(digest) == digest,
-                    "two archives have different certified headers at height {height}"
-                );
-            }
-            if (report.first_height..=report.last_height).contains(&Some(height)) {
-                return Ok(());
-            }
-            let current = match verifier.take() {
-                Some(current) => current,
-                None if self.allow_repeated_keys => {
-                    self.create_verifier(&epochs, height)?.allow_unchecked_keys()
-                }
-                None => self.create_verifier(&epochs, height)?,
-            };
-            check_adjacent(&current, height)?;
-            verifier = Some(current.verify_batch(batch).map_err(explain_violation)?);
-            key_log.append_batch(batch).context(KEY_LOG_ERROR)?;
-            report.first_height.get_or_insert(height);
-            report.last_height = Some(height);
-            report.operation_count += batch.outcomes.len() as u64;
-            progress.set_message(format!("verified height {height}"));
-            let Some(writer) = &mut writer else { return Ok(()) };
-            let mut rows = storage::list_user_transfers(batch).map(TransferRow::from);
-            rows.try_for_each(|row| writer.serialize(row)).context("cannot write --transfers")
-        };
+        let mut run = Verification::start(&self, &epochs, state, temporary.path())?;
+        run.writer = writer;
+        for (_, heights) in &archives {
+            run.last_digests.entry(heights.end.previous()).or_default();
+        }
 
-        for (path, _) in &archives {
-            let mut result = Ok(());
-            let summary = storage::verify_archive(path, &epochs, |batch| {
-                if result.is_ok() {
-                    result = verify_batch(batch);
-                }
-            });
-            result?;
-            report.bytes += summary?.bytes;
-        }
-        progress.finish_and_clear();
-        let unchecked_count = verifier.as_ref().map_or(0, HistoryVerifier::count_unchecked_keys);
-        report.repeated_key_count =
-            self.check_repeated_keys(key_log)?.map(|count| count + unchecked_count);
-        if let Some(writer) = writer {
-            let output = writer.into_inner().map_err(|error| error.into_error());
-            output.context("cannot write --transfers")?.commit()?;
-        }
-        let verifier = verifier.context("the archives hold no batch")?;
-        report.header_digest = verifier.get_last_header().map(FinalityHeader::compute_digest);
-        report.state_root = verifier.get_replayed_root();
-        report.replayed = report.state_root.is_some();
-        print_json(&report)
+        let first_height = run.report.resumed_height.unwrap_or_default();
+        let (sender, groups) = sync_channel(1);
+        std::thread::scope(|scope| {
+            let reader = scope.spawn(|| read_groups(&archives, &epochs, first_height, sender));
+            groups.into_iter().try_for_each(|group| run.verify_group(&group))?;
+            // The heights before a damaged archive need not be verified again.
+            run.save_progress()?;
+            run.report.bytes =
+                reader.join().map_err(|_| anyhow!("the reader of the archives panicked"))??;
+            anyhow::Ok(())
+        })?;
+        print_json(&run.finish()?)
     }
 
-    /// Returns the number of repeats, if they are allowed.
-    fn check_repeated_keys(&self, key_log: KeyLog) -> anyhow::Result<Option<u64>> {
-        let (repeat_count, earliest) = key_log.find_repeats().context(KEY_LOG_ERROR)?;
-        if let Some(RepeatedKey { height, index, member, first_height }) = earliest {
-            let message = format!(
-                "operation {index} at height {height} repeats an idempotency key or request id that \
-                 member {member} used at height {first_height}; repeats in all: {repeat_count}"
-            );
-            if !self.allow_repeated_keys {
-                bail!("{message}; all other checks passed, and --allow-repeated-keys accepts this");
-            }
-            tracing::warn!("{message}");
-        }
-        Ok(self.allow_repeated_keys.then_some(repeat_count))
+    fn configure_verifier(&self, verifier: HistoryVerifier) -> HistoryVerifier {
+        if self.allow_repeated_keys { verifier.allow_unchecked_keys() } else { verifier }
     }
 
     fn create_verifier(
@@ -191,6 +178,187 @@ impl Arguments {
             InputError(format!("{} holds the accounts of another genesis", path.display()))
         })
     }
+}
+
+impl<'a> Verification<'a> {
+    fn start(
+        arguments: &'a Arguments,
+        epochs: &'a EpochHistory,
+        state: Option<StateDirectory>,
+        temporary_directory: &Path,
+    ) -> anyhow::Result<Self> {
+        let retention_ms = u64::from(arguments.key_retention_days) * DAY_MS;
+        let (mut report, mut position) = (Report::default(), LogPosition::new(retention_ms));
+        let (mut verifier, mut last_digests, mut earlier_unchecked_count) =
+            (None, BTreeMap::new(), 0);
+        if let Some(checkpoint) =
+            state.as_ref().map(StateDirectory::read_checkpoint).transpose()?.flatten()
+        {
+            ensure_input!(
+                checkpoint.keys.retention_ms == retention_ms,
+                "--state-dir was written with --key-retention-days {}",
+                checkpoint.keys.retention_ms / DAY_MS
+            );
+            (position, earlier_unchecked_count) = (checkpoint.keys, checkpoint.unchecked_key_count);
+            ensure!(
+                earlier_unchecked_count == 0 || arguments.allow_repeated_keys,
+                "the heights in --state-dir have passed only with --allow-repeated-keys"
+            );
+            let resumed = HistoryVerifier::from_checkpoint(epochs.clone(), checkpoint.replay);
+            let resumed = resumed.context("--state-dir is damaged; give an empty one")?;
+            let header = resumed.get_last_header().context("a checkpoint has a header")?;
+            last_digests.insert(header.height, Some(header.compute_digest()));
+            report = Report {
+                first_height: Some(Height(1)),
+                last_height: Some(header.height),
+                resumed_height: Some(header.height),
+                operation_count: checkpoint.operation_count,
+                ..report
+            };
+            verifier = Some(arguments.configure_verifier(resumed));
+        }
+        let directory = state.as_ref().map_or(temporary_directory, |state| &state.path);
+        let key_log = KeyLog::open(directory, position).context(KEY_LOG_ERROR)?;
+        Ok(Self {
+            arguments,
+            epochs,
+            state,
+            verifier,
+            key_log,
+            earlier_unchecked_count,
+            last_digests,
+            writer: None,
+            report,
+            save_at: Instant::now() + SAVE_INTERVAL,
+            progress: ProgressBar::new_spinner(),
+        })
+    }
+
+    /// `group` has consecutive heights, of which the first ones may be verified already.
+    fn verify_group(&mut self, group: &[FinalizedBatch]) -> anyhow::Result<()> {
+        group.iter().try_for_each(|finalized| self.compare_header(finalized.header()))?;
+        let verified = self.report.first_height..=self.report.last_height;
+        let batches =
+            group.iter().filter(|it| !verified.contains(&Some(it.header().height))).collect_vec();
+        let (Some(first), Some(last)) = (batches.first(), batches.last()) else { return Ok(()) };
+        let (first_height, last_height) = (first.header().height, last.header().height);
+        let verifier = match self.verifier.take() {
+            Some(verifier) => verifier,
+            None => self
+                .arguments
+                .configure_verifier(self.arguments.create_verifier(self.epochs, first_height)?),
+        };
+        check_adjacent(&verifier, first_height)?;
+        let (verified, logged) = rayon::join(
+            || verifier.verify_batches(&batches),
+            || self.key_log.append_batches(&batches),
+        );
+        self.verifier = Some(verified.map_err(|error| match error.violation {
+            RuleViolation::Parent(height) if Some(height) == self.report.resumed_height => {
+                anyhow!(OTHER_HISTORY)
+            }
+            _ => explain_violation(error),
+        })?);
+        logged.context(KEY_LOG_ERROR)?;
+        self.report.first_height.get_or_insert(first_height);
+        self.report.last_height = Some(last_height);
+        self.report.operation_count +=
+            batches.iter().map(|it| it.outcomes.len() as u64).sum::<u64>();
+        self.progress.set_message(format!("verified height {last_height}"));
+        if let Some(writer) = &mut self.writer {
+            let mut records = batches.iter().flat_map(|it| storage::list_user_transfers(it));
+            records
+                .try_for_each(|it| writer.serialize(TransferRow::from(it)))
+                .context("cannot write --transfers")?;
+        }
+        if self.save_at <= Instant::now() { self.save_progress() } else { Ok(()) }
+    }
+
+    fn compare_header(&mut self, header: &FinalityHeader) -> anyhow::Result<()> {
+        let Some(known_digest) = self.last_digests.get_mut(&header.height) else { return Ok(()) };
+        let (height, digest) = (header.height, header.compute_digest());
+        if *known_digest.get_or_insert(digest) != digest {
+            ensure!(Some(height) != self.report.resumed_height, OTHER_HISTORY);
+            bail!("two archives have different certified headers at height {height}");
+        }
+        Ok(())
+    }
+
+    fn count_unchecked_keys(&self) -> u64 {
+        self.earlier_unchecked_count
+            + self.verifier.as_ref().map_or(0, HistoryVerifier::count_unchecked_keys)
+    }
+
+    fn save_progress(&mut self) -> anyhow::Result<()> {
+        if let Some(state) = &self.state
+            && let Some(replay) =
+                self.verifier.as_ref().and_then(HistoryVerifier::create_checkpoint)
+        {
+            state.write_checkpoint(&Checkpoint {
+                replay,
+                keys: self.key_log.sync_files().context(KEY_LOG_ERROR)?,
+                operation_count: self.report.operation_count,
+                unchecked_key_count: self.count_unchecked_keys(),
+            })?;
+        }
+        self.save_at = Instant::now() + SAVE_INTERVAL;
+        self.key_log.remove_expired().context(KEY_LOG_ERROR)
+    }
+
+    fn finish(mut self) -> anyhow::Result<Report> {
+        self.progress.finish_and_clear();
+        let Repeats { count, earliest } = self.key_log.find_repeats().context(KEY_LOG_ERROR)?;
+        if let Some(RepeatedKey { height, index, member, first_height }) = earliest {
+            let message = format!(
+                "operation {index} at height {height} repeats an idempotency key or request id that \
+                 member {member} used at height {first_height}; repeats in all: {count}"
+            );
+            if !self.arguments.allow_repeated_keys {
+                bail!("{message}; all other checks passed, and --allow-repeated-keys accepts this");
+            }
+            tracing::warn!("{message}");
+        }
+        let repeated_key_count =
+            self.arguments.allow_repeated_keys.then(|| count + self.count_unchecked_keys());
+        if let Some(writer) = self.writer {
+            let output = writer.into_inner().map_err(|error| error.into_error());
+            output.context("cannot write --transfers")?.commit()?;
+        }
+        let verifier = self.verifier.context("the archives hold no batch")?;
+        let state_root = verifier.get_replayed_root();
+        Ok(Report {
+            header_digest: verifier.get_last_header().map(FinalityHeader::compute_digest),
+            replayed: state_root.is_some(),
+            state_root,
+            repeated_key_count,
+            ..self.report
+        })
+    }
+}
+
+/// Sends the certified batches from `first_height` on, until the receiver is dropped. Returns the size
+/// of the archives that it has read.
+fn read_groups(
+    archives: &[(PathBuf, Range<Height>)],
+    epochs: &EpochHistory,
+    first_height: Height,
+    groups: SyncSender<Vec<FinalizedBatch>>,
+) -> anyhow::Result<u64> {
+    let mut byte_count = 0;
+    for (path, _) in archives.iter().filter(|(_, heights)| heights.end > first_height) {
+        let mut reader = storage::ArchiveReader::open(path, epochs)?;
+        reader.skip_below(first_height)?;
+        for group in &reader.by_ref().chunks(GROUP_HEIGHTS) {
+            let mut error = None;
+            let group = group
+                .map_while(|result| result.map_err(|cause| error = Some(cause)).ok())
+                .collect();
+            groups.send(group).map_err(|_| anyhow!("the verification has stopped"))?;
+            error.map_or(Ok(()), Err)?;
+        }
+        byte_count += reader.count_read_bytes();
+    }
+    Ok(byte_count)
 }
 
 fn explain_violation(error: HistoryError) -> anyhow::Error {

@@ -10,6 +10,7 @@ use super::{CLUSTER, Load, apply_change, rotate_key, submit_transfer};
 use crate::harness::{Devnet, Process, Workspace, lock_machine, wait_until};
 
 const MIRROR: &str = "mirror --data-dir mirror --listen 127.0.0.1:0 --archive-interval 1";
+const RESUME: &str = " --state-dir verified";
 const AS_MEMBER: &str = "--cluster net --member 1";
 
 struct Mirror {
@@ -111,13 +112,16 @@ fn fetch_body(url: &str, path: &str) -> (u16, Vec<u8>) {
 }
 
 /// Waits until the mirror's archives replay through `height`.
-fn verify_archives(workspace: &Workspace, devnet: &Devnet, height: u64) {
+fn verify_archives(workspace: &Workspace, devnet: &Devnet, height: u64, flags: &str) -> Value {
     let files = "--genesis-file mirror/genesis/genesis.json --archive mirror/archives";
-    let command = format!("history verify --genesis-root {} {files}", devnet.get_genesis_root());
+    let command =
+        format!("history verify --genesis-root {} {files}{flags}", devnet.get_genesis_root());
+    let mut report = Value::Null;
     wait_until("the archives hold the height", || {
-        let report = workspace.run_command(&command).stdout.parse::<Value>().unwrap_or_default();
+        report = workspace.run_command(&command).stdout.parse::<Value>().unwrap_or_default();
         report["replayed"] == true && report["last_height"].as_u64() >= Some(height)
     });
+    report
 }
 
 #[test]
@@ -128,6 +132,7 @@ fn mirror_equals_the_validators_after_kills_seals_and_damage() {
     let load = Load::start(&workspace, 10);
     for (member, key) in [(1, "transfer"), (2, "validator")] {
         mirror.wait_for_height(rotate_key(&workspace, member, key)["height"].as_u64().unwrap());
+        verify_archives(&workspace, &devnet, 1, RESUME);
         mirror.kill();
         mirror = Mirror::start(&workspace, AS_MEMBER);
     }
@@ -137,7 +142,16 @@ fn mirror_equals_the_validators_after_kills_seals_and_damage() {
     let transfer = format!("transfer {CLUSTER} --from 0 --to 7 --amount 1 --reference =1+1");
     let height = workspace.expect_json(0, &transfer)["height"].as_u64().unwrap();
     mirror.check_answers(&devnet, height);
-    verify_archives(&workspace, &devnet, height);
+    let (resumed, whole) = (
+        verify_archives(&workspace, &devnet, height, RESUME),
+        verify_archives(&workspace, &devnet, height, ""),
+    );
+    assert!(resumed["resumed_height"].is_u64() && whole["resumed_height"].is_null());
+    assert!(
+        ["last_height", "operation_count", "state_root"]
+            .iter()
+            .all(|key| resumed[key] == whole[key])
+    );
     let audit = format!("audit --genesis-root {} --timeout 300", devnet.get_genesis_root());
     workspace.expect_json(0, &format!("{audit} --url {} --min-height {height}", mirror.url));
 
@@ -197,14 +211,14 @@ fn mirror_moves_aside_the_heights_that_a_restart_discards() {
         let mut mirror = Mirror::start(&workspace, AS_MEMBER);
         let height = submit_transfer(&workspace, 0, "");
         mirror.wait_for_height(height);
-        verify_archives(&workspace, &devnet, height);
+        verify_archives(&workspace, &devnet, height, "");
         let cursor = mirror.get_json("/v1/transfers")["next_cursor"].take();
         let mirror = is_running.then_some(mirror);
         restart_ledger(&workspace, &mut devnet, height, lost);
         let height = submit_transfers_past(&workspace, height + 2);
         let mut mirror = mirror.unwrap_or_else(|| Mirror::start(&workspace, AS_MEMBER));
         mirror.check_answers(&devnet, height);
-        verify_archives(&workspace, &devnet, height);
+        verify_archives(&workspace, &devnet, height, "");
         let page = mirror.get_json(&format!("/v1/transfers?cursor={}", cursor.as_str().unwrap()));
         assert_eq!(page["code"] == "history_discarded", !lost.is_empty(), "{page}");
         assert_eq!(has_discarded_data(&workspace), !lost.is_empty());
