@@ -58,12 +58,10 @@ impl Storage {
             let Some(mut table) = tables.read(pair[1])? else { continue };
             let mut is_due = true;
             while is_due {
-                let end = table.height.next().0;
-                while table.height.0 >= span.start
-                    && history.log.estimate_bytes(table.height.next().0..end) < interval_bytes
-                {
+                let target = self.find_span_start(span.start..table.height.next().0, interval_bytes);
+                while table.height > target {
                     report_progress(progress, table.height)?;
-                    self.undo_last_batches(&mut table, Height(span.start).previous())?;
+                    self.undo_last_batches(&mut table, target)?;
                 }
                 is_due = self.write_table(&table, interval_bytes)?
                     && is_too_long(span.start..table.height.next().0);
@@ -77,6 +75,17 @@ impl Storage {
         let tables = self.get_tables();
         let mut candidates = tables.list()?.into_iter().filter(|found| heights.contains(found));
         candidates.find_map(|height| tables.read(height).transpose()).transpose()
+    }
+
+    /// The height before the shortest suffix of `heights` that has `min_bytes`.
+    fn find_span_start(&self, heights: Range<u64>, min_bytes: u64) -> Height {
+        let (mut low, mut high) = (heights.start, heights.end);
+        while high - low > 1 {
+            let middle = low.midpoint(high);
+            let is_enough = self.store.history.log.estimate_bytes(middle..heights.end) >= min_bytes;
+            (low, high) = if is_enough { (middle, high) } else { (low, middle) };
+        }
+        Height(low).previous()
     }
 
     /// Returns `false` if less than `min_free_bytes` are free: a table must not be what fills the disk.

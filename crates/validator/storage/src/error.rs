@@ -16,6 +16,8 @@ pub type Result<T> = std::result::Result<T, StorageError>;
 
 #[derive(Debug, thiserror::Error)]
 pub enum StorageError {
+    #[error("height {height} is pruned or damaged, and no archive in {} has it", path.display())]
+    Unarchived { height: Height, path: PathBuf },
     #[error("invalid epoch chain: {0}")]
     EpochChain(#[from] silverbrook_types::SealError),
     #[error(

@@ -48,7 +48,9 @@ impl<'a> HistoryFiles<'a> {
                     height = height.next();
                     continue;
                 }
-                Err(error @ (StorageError::Pruned { .. } | StorageError::Missing { .. })) => error,
+                Err(StorageError::Pruned { .. } | StorageError::Missing { .. }) => {
+                    StorageError::Unarchived { height, path: self.archive_directory.clone() }
+                }
                 Err(error) => return Err(error.into()),
             };
             let has_height =

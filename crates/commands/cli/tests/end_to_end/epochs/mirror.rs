@@ -177,7 +177,7 @@ fn mirror_equals_the_validators_after_kills_seals_and_damage() {
     std::fs::write(&path, bytes).unwrap();
     check_dump();
     std::fs::rename(workspace.get_path("mirror/archives"), workspace.get_path("kept")).unwrap();
-    workspace.expect_error(1, &dump, "missing");
+    workspace.expect_error(1, &dump, "no archive in mirror/archives has it");
     mirror = Mirror::start(&workspace, AS_MEMBER);
     mirror.check_answers(&devnet, submit_transfer(&workspace, 0, ""));
 
