@@ -69,7 +69,7 @@ pub(crate) async fn get_accounts(
 
 /// Read all accounts at a past height
 ///
-/// The time to the first byte grows with the number of transfers since that height.
+/// The time to the first byte is a few seconds for millions of accounts, at any height that is kept.
 #[utoipa::path(get, path = paths::PAST_ACCOUNTS, tag = "accounts",
     params(("height" = u64, Path), WaitQuery),
     responses(ProblemResponse, (status = 200, description = "A Borsh `Certified<AccountTable>`",

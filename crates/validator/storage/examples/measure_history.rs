@@ -2,13 +2,14 @@
 //!
 //! `cargo run --release -p silverbrook-storage --example measure_history -- DIRECTORY TRANSFERS MEMBER`
 //!
-//! `MEMBER` is the validator's own. Its reads are timed before and after its log is built. Each transfer of
-//! the largest member, 0, and of the median one, 200, is a call with an idempotency key. An
+//! `MEMBER` is the validator's own: 0 is the largest, and 200 the median one. Its reads are timed before and
+//! after its log is built. Each transfer is a call with an idempotency key and a text reference. An
 //! existing `DIRECTORY` is read again. The reads are timed twice: alone, and beside a writer that
-//! adds 30,000 transfers a second.
+//! adds 10,000 transfers a second.
 
 use std::collections::BTreeMap;
 use std::error::Error;
+use std::ops::ControlFlow;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -24,14 +25,13 @@ use silverbrook_types::*;
 
 const MEMBER_COUNT: u32 = 400;
 const ACCOUNT_COUNT: u32 = 2_000_000;
-/// With `BATCH_INTERVAL_MS`, 30,000 transfers a second.
-const BATCH_TRANSFERS: u64 = 3_000;
-const BATCH_INTERVAL_MS: u64 = 100;
+/// With `BATCH_INTERVAL_MS`, 10,000 transfers a second.
+const BATCH_TRANSFERS: u64 = 600;
+const BATCH_INTERVAL_MS: u64 = 60;
 /// Batches for each fsync while the history is filled.
-const FILL_GROUP_SIZE: u64 = 100;
+const FILL_GROUP_SIZE: u64 = 500;
 const SETTLING_TIME: Duration = Duration::from_secs(2);
-/// The largest member and the median one. The others give no keys.
-const KEYED_MEMBERS: [u16; 2] = [0, 200];
+const AGE_COUNT: u64 = 13;
 const ROOT: GenesisRoot = GenesisRoot([1; 32]);
 
 type Result<T> = std::result::Result<T, Box<dyn Error + Send + Sync>>;
@@ -57,6 +57,26 @@ fn main() -> Result<()> {
         }
         Ok((storage.get_finalized_height().0 * BATCH_TRANSFERS) as usize)
     })?;
+    let usage = storage.get_usage()?;
+    let per_transfer = |bytes: u64| bytes as f64 / (last_height.0 * BATCH_TRANSFERS) as f64;
+    let (history, index) = (per_transfer(usage.history_bytes), per_transfer(usage.index_bytes));
+    println!("bytes per transfer: {history:.1} of history, {index:.1} of index");
+    let current = Snapshot {
+        height: storage.get_finalized_height(),
+        accounts,
+        quotas: Vec::new(),
+        grants: Default::default(),
+    };
+    time_past_balances(&storage, &current, "without tables")?;
+    report_duration("write the tables of past balances", || {
+        let (size, progress) = ((current.height, ACCOUNT_COUNT), |_| ControlFlow::Continue(()));
+        storage.maintain_balance_tables(size, || Some(current.clone()), &progress)?;
+        println!(
+            "bytes per transfer: {:.1} of tables",
+            per_transfer(storage.get_usage()?.snapshot_bytes)
+        );
+        Ok((last_height.0 * BATCH_TRANSFERS) as usize)
+    })?;
     let own_member = MemberIndex(own_member.parse()?);
     println!("without an own log:");
     time_chains(&storage, own_member)?;
@@ -77,7 +97,7 @@ fn main() -> Result<()> {
     println!("with an own log:");
     time_chains(&storage, own_member)?;
     time_payment_search(&storage, own_member)?;
-    time_reads(&storage, &accounts, last_height)?;
+    time_reads(&storage, &current, last_height)?;
 
     println!("beside the writer:");
     let is_done = AtomicBool::new(false);
@@ -92,14 +112,14 @@ fn main() -> Result<()> {
             Ok(())
         });
         std::thread::sleep(Duration::from_secs(1));
-        let result = time_reads(&storage, &accounts, storage.get_finalized_height());
+        let result = time_reads(&storage, &current, storage.get_finalized_height());
         is_done.store(true, Ordering::Relaxed);
         result.and(load.join().expect("the writer does not panic"))
     })
 }
 
 fn search_reference(storage: &Storage, number: u64) -> Result<usize> {
-    let (cursor, reference) = (Cursor::default(), Some(Reference::Number(number)));
+    let (cursor, reference) = (Cursor::default(), Some(Reference::Text(create_reference(number))));
     let (member, to_height) = (MemberIndex(0), storage.get_finalized_height());
     Ok(storage
         .read_feed(&FeedQuery { member, cursor, to_height, reference, limit: 100 })?
@@ -107,7 +127,7 @@ fn search_reference(storage: &Storage, number: u64) -> Result<usize> {
         .len())
 }
 
-fn time_reads(storage: &Storage, accounts: &[Account], last_height: Height) -> Result<()> {
+fn time_reads(storage: &Storage, current: &Snapshot, last_height: Height) -> Result<()> {
     report_duration("one balance at the time of height 1", || {
         let to_height = storage.find_height_by_time(BATCH_INTERVAL_MS)?;
         let (account, from_height) = (AccountId(0), to_height.next());
@@ -120,18 +140,20 @@ fn time_reads(storage: &Storage, accounts: &[Account], last_height: Height) -> R
     for member in [399, 398] {
         time_feed(storage, MemberIndex(member), last_height)?;
     }
-    report_duration("all balances at height 0", || {
-        let mut snapshot = Snapshot {
-            height: last_height,
-            accounts: accounts.to_vec(),
-            quotas: Vec::new(),
-            grants: Default::default(),
-        };
-        while snapshot.height > Height(0) {
-            storage.rewind_snapshot(&mut snapshot, Height(0))?;
+    time_past_balances(storage, current, "with tables")
+}
+
+fn time_past_balances(storage: &Storage, current: &Snapshot, label: &str) -> Result<()> {
+    let mut slowest = Duration::ZERO;
+    for height in (0..AGE_COUNT).map(|index| Height(1 + current.height.0 * index / AGE_COUNT)) {
+        let (started_at, mut snapshot) = (Instant::now(), current.clone());
+        while snapshot.height > height {
+            storage.rewind_snapshot(&mut snapshot, height)?;
         }
-        Ok(snapshot.accounts.len())
-    })
+        slowest = slowest.max(started_at.elapsed());
+    }
+    println!("all balances {label}: at most {slowest:.2?} at {AGE_COUNT} ages");
+    Ok(())
 }
 
 fn time_feed(storage: &Storage, member: MemberIndex, last_height: Height) -> Result<()> {
@@ -149,6 +171,22 @@ fn time_feed(storage: &Storage, member: MemberIndex, last_height: Height) -> Res
 fn time_chains(storage: &Storage, member: MemberIndex) -> Result<()> {
     let last_height = storage.get_finalized_height();
     time_feed(storage, member, last_height)?;
+    report_duration(&format!("statement of the busiest account of member {member}"), || {
+        let (account, from_height) = (AccountId(member.0.into()), Height(1));
+        let (to_height, limit) = (last_height, limits::MAX_PAGE_ENTRIES);
+        let mut query = StatementQuery { account, from_height, to_height, cursor: None, limit };
+        let mut entry_count = 0;
+        loop {
+            let page = storage.read_statement(
+                &query,
+                BalanceAnchor { height: last_height, balance: Amount(0) },
+            )?;
+            (entry_count, query.cursor) = (entry_count + page.entries.len(), page.next);
+            if page.next.is_none() {
+                return Ok(entry_count);
+            }
+        }
+    })?;
     report_duration(&format!("all keys of member {member}"), || {
         read_chain(member, last_height, |query| {
             let (page, certificate) = storage.read_key_page(query, Lane::Keys)?;
@@ -201,7 +239,10 @@ fn report_duration(name: &str, read: impl FnOnce() -> Result<usize>) -> Result<(
     let (started_at, start_bytes) = (Instant::now(), count_read_bytes());
     let entry_count = read()?;
     let (elapsed, byte_count) = (started_at.elapsed(), count_read_bytes() - start_bytes);
-    println!("{name}: {entry_count} entries in {elapsed:.2?}, with {byte_count} bytes read");
+    let entry_bytes = byte_count / entry_count.max(1) as u64;
+    println!(
+        "{name}: {entry_count} entries in {elapsed:.2?}, with {entry_bytes} bytes read for each"
+    );
     Ok(())
 }
 
@@ -293,6 +334,10 @@ impl<'a> Writer<'a> {
     }
 }
 
+fn create_reference(number: u64) -> TextReference {
+    format!("TRADE-2027-{number:010}").parse().expect("21 characters are a valid reference")
+}
+
 fn create_batch(height: Height) -> Batch {
     let mut transfers = BTreeMap::<_, Vec<_>>::new();
     for _ in 0..BATCH_TRANSFERS {
@@ -310,24 +355,25 @@ fn create_batch(height: Height) -> Batch {
     let requests = transfers.into_iter().map(|(member, transfers)| {
         let calls = transfers.into_iter().zip(&mut references).map(|(transfer, reference)| Call {
             key: Some(KeyDigest(rand::random())),
-            operations: vec![Operation::Transfer(Transfer { reference, ..transfer })],
+            operations: vec![Operation::Transfer(transfer)],
+            references: [(0, create_reference(reference))].into(),
             ..Call::default()
         });
         let key = RequestKey { member, id: RequestId(rand::random()) };
-        let mut request =
+        let request =
             Request::from_calls(key, expiry_ms, Lane::Keys, height, Salt::default(), calls);
-        request.extension.take_if(|_| !KEYED_MEMBERS.contains(&member.0));
         SignedRequest { request, signature: Default::default() }
     });
     Batch::new(requests.collect())
 }
 
-/// The shares of members 0 to 398 follow Zipf's law. Member 399 has 1 in 20,000.
+/// The shares of members 0 to 398, and of each one's accounts, follow Zipf's law. Member 399 has 1 in 20,000.
 fn draw_account() -> AccountId {
     let mut rng = rand::rng();
     let member = match rng.random_ratio(1, 20_000) {
         true => MEMBER_COUNT - 1,
         false => f64::from(MEMBER_COUNT).powf(rng.random()) as u32 - 1,
     };
-    AccountId(member + MEMBER_COUNT * rng.random_range(0..ACCOUNT_COUNT / MEMBER_COUNT))
+    let rank = f64::from(ACCOUNT_COUNT / MEMBER_COUNT + 1).powf(rng.random()) as u32 - 1;
+    AccountId(member + MEMBER_COUNT * rank)
 }

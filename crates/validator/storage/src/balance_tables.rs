@@ -58,7 +58,8 @@ impl Storage {
             let Some(mut table) = tables.read(pair[1])? else { continue };
             let mut is_due = true;
             while is_due {
-                let target = self.find_span_start(span.start..table.height.next().0, interval_bytes);
+                let target =
+                    self.find_span_start(span.start..table.height.next().0, interval_bytes);
                 while table.height > target {
                     report_progress(progress, table.height)?;
                     self.undo_last_batches(&mut table, target)?;

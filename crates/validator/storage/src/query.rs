@@ -8,8 +8,8 @@ use silverbrook_api::{self as api, Cursor};
 use silverbrook_types::limits::MAX_PAGE_ENTRIES;
 use silverbrook_types::{
     AccountId, AccountOwners, Amount, ChainIndex, ExecutedRequest, FeedTransfer, FinalizedBatch,
-    GrantId, Height, LaneLink, MemberIndex, MemberRecord, Operation, Outcome, Reference, Request,
-    RequestKey, Transfer,
+    GrantEvent, GrantId, Height, LaneLink, MemberIndex, MemberRecord, Operation, Outcome,
+    Reference, Request, RequestKey, Transfer,
 };
 
 use crate::index::{
@@ -160,7 +160,7 @@ impl Storage {
         self.store.lookup_cache.get_batch(height, |height| self.read_batch(height))
     }
 
-    /// Returns one page of a statement. Balances are computed backwards from `anchor`, whose height
+    /// Returns one page of a statement, from the own log if that is the owner's. Balances are computed backwards from `anchor`, whose height
     /// must be at least `query.to_height`, or from genesis if heights between the two are pruned.
     pub fn read_statement(
         &self,
@@ -214,15 +214,26 @@ impl Storage {
         let mut balance = compute_balance_before(start.height)?;
         let (limit, mut cost) = (query.limit.clamp(1, MAX_PAGE_ENTRIES), 0);
         // The first height may hold nothing after the cursor, and one more shows that a page follows.
-        for height in view.find_heights(key, start.height.0..to_height.next().0, limit + 2)? {
+        let heights = view.find_heights(key, start.height.0..to_height.next().0, limit + 2)?;
+        let owner = self.store.history.owners.read().get_owner(account).ok();
+        let is_selected = |entry: &FeedTransfer| is_party(&entry.transfer, account);
+        let links = owner.map(|owner| self.read_own_links(owner, &heights, is_selected, limit));
+        let mut links = links.transpose()?.unwrap_or_default();
+        for height in heights {
             if cost >= MAX_PAGE_COST {
                 page.next = Some(Cursor { height: Height(height), index: 0 });
                 return Ok(page);
             }
-            let batch = self.read_batch(Height(height))?;
-            cost += compute_cost(&batch);
+            let records = match links.remove(&height) {
+                Some(link) => convert_link(link),
+                None => {
+                    let batch = self.read_batch(Height(height))?;
+                    cost += compute_cost(&batch);
+                    select_transfers(&batch, |transfer| is_party(transfer, account))
+                }
+            };
             let owners = self.store.history.owners.read();
-            for entry in list_statement_entries(&batch, account, balance, &owners)? {
+            for entry in create_statement_entries(records, account, balance, &owners)? {
                 balance = entry.balance;
                 if page.entries.len() == limit {
                     page.next = Some(entry.record.position);
@@ -375,12 +386,38 @@ impl StatementEntry {
 pub fn list_statement_entries(
     finalized: &FinalizedBatch,
     account: AccountId,
+    balance: Amount,
+    owners: &AccountOwners,
+) -> Result<Vec<StatementEntry>> {
+    let records = select_transfers(finalized, |transfer| is_party(transfer, account));
+    create_statement_entries(records, account, balance, owners)
+}
+
+fn is_party(transfer: &Transfer, account: AccountId) -> bool {
+    transfer.from == account || transfer.to == account
+}
+
+fn convert_link(
+    LaneLink { height, timestamp_ms, entries }: LaneLink<FeedTransfer>,
+) -> Vec<TransferRecord> {
+    let records = entries.into_iter().map(|entry| TransferRecord {
+        position: Cursor { height, index: entry.index },
+        timestamp_ms,
+        request: entry.request,
+        transfer: entry.transfer,
+        reference: entry.get_reference(),
+        outcome: entry.outcome,
+        grant_id: entry.grant.map(GrantEvent::get_grant_id),
+    });
+    records.collect()
+}
+
+fn create_statement_entries(
+    records: Vec<TransferRecord>,
+    account: AccountId,
     mut balance: Amount,
     owners: &AccountOwners,
 ) -> Result<Vec<StatementEntry>> {
-    let records = select_transfers(finalized, move |transfer| {
-        transfer.from == account || transfer.to == account
-    });
     let entries = records.into_iter().filter(|record| record.outcome.is_payment()).map(|record| {
         let Transfer { from, to, amount, .. } = record.transfer;
         let (change, other) =

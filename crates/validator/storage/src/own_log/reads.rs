@@ -1,5 +1,6 @@
 //! Reads of the own member's chains, at a cost that follows the entries that they return.
 
+use std::collections::BTreeMap;
 use std::ops::{ControlFlow, Range};
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -107,6 +108,42 @@ impl Storage {
             })?;
         }
         Ok(flow.map_continue(|()| end))
+    }
+
+    /// The links at `heights` in the feed of `member`, with the entries that `is_selected` accepts. It omits
+    /// the heights without a page, and those after `max_count` entries have followed the first height.
+    pub(crate) fn read_own_links(
+        &self,
+        member: MemberIndex,
+        mut heights: &[u64],
+        is_selected: impl Fn(&FeedTransfer) -> bool,
+        max_count: usize,
+    ) -> Result<BTreeMap<u64, LaneLink<FeedTransfer>>> {
+        let (mut links, mut count) = (BTreeMap::new(), 0);
+        let Some(live) = self.get_own_log(member)? else { return Ok(links) };
+        while let Some(&first_height) = heights.first().filter(|_| count <= max_count) {
+            let read_pages = |segment: &Segment| {
+                while let Some(&height) = heights.first().filter(|_| count <= max_count)
+                    && let Some(page) = segment.get_pages_from(height).first()
+                {
+                    let selected;
+                    (selected, heights) = heights
+                        .split_at(heights.partition_point(|&it| it < page.summary.heights.end));
+                    for mut link in segment.read_frame::<TransferPage>(page, Frame::Feed)?.0.links {
+                        if selected.binary_search(&link.height.0).is_ok() {
+                            link.entries.retain(&is_selected);
+                            count += if links.is_empty() { 0 } else { link.entries.len() };
+                            links.insert(link.height.0, link);
+                        }
+                    }
+                }
+                Ok(())
+            };
+            if live.log.read_segment(first_height, read_pages)?.is_none() {
+                heights = &heights[1..];
+            }
+        }
+        Ok(links)
     }
 
     /// The first height from which the feed of `member` is complete, if an earlier one is pruned.

@@ -13,6 +13,7 @@ use tempfile::TempDir;
 use super::backups::update_backup;
 use super::fixture::*;
 use super::lanes::read_chain;
+use super::queries::{check_statement, create_query};
 use super::validator::{PRUNE_ALL, Validator};
 use crate::own_log::OWN_LOG_NAME;
 use crate::*;
@@ -273,4 +274,25 @@ fn restart_discards_only_the_later_pages() {
     let storage = open_with_log(&ledger, directory.path());
     assert_eq!(storage.get_finalized_height(), Height(50));
     check_own_history(&ledger, &storage);
+}
+
+#[test]
+fn statement_of_an_own_account_needs_no_batch_that_has_a_page() {
+    let ledger = Ledger::generate(600, 8);
+    let directory = ledger.init();
+    let (storage, _) = ledger.open(directory.path());
+    storage.start_own_log(MEMBER).unwrap();
+    ledger.finalize(&storage, 1..=600);
+    finish_maintenance(&storage);
+    let accounts =
+        (0..ledger.states[0].len() as u32).filter(|&id| get_owner(AccountId(id)) == MEMBER);
+    let check_all = || {
+        for (account, (first, limit)) in iproduct!(accounts.clone(), [(1, 1), (7, 40), (0, 1000)]) {
+            check_statement(&ledger, &storage, create_query(account, first, 600, limit)).unwrap();
+        }
+    };
+    check_all();
+    storage.store.history.log.exclude_heights(1..100);
+    check_all();
+    assert!(check_statement(&ledger, &storage, create_query(1, 1, 600, 40)).is_err());
 }
