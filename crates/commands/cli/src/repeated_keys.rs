@@ -308,7 +308,8 @@ mod tests {
         log.max_sorted_bytes = 200;
         assert_eq!(log.find_repeats().unwrap(), expected);
         assert!(!log.get_path(position.period - 2, 0).exists());
-        std::fs::remove_file(log.get_path(position.period, 0)).unwrap();
+        let index = position.lengths[1].iter().position(|&length| length > 0).unwrap();
+        std::fs::remove_file(log.get_path(position.period, index)).unwrap();
         assert!(KeyLog::open(directory.path(), position).is_err());
     }
 }

@@ -45,6 +45,20 @@ impl Ledger {
         max_request_operations: usize,
         interval_ms: u64,
     ) -> Self {
+        Self::generate_batches(height_count, max_request_operations, interval_ms, false)
+    }
+
+    /// Only an account's owner debits it, so the owner's feed has each of its payments.
+    pub fn generate_with_owner_check(height_count: u64, max_request_operations: usize) -> Self {
+        Self::generate_batches(height_count, max_request_operations, BATCH_INTERVAL_MS, true)
+    }
+
+    fn generate_batches(
+        height_count: u64,
+        max_request_operations: usize,
+        interval_ms: u64,
+        checks_owner: bool,
+    ) -> Self {
         let keys = ValidatorKeys::from_seed(&[1; 32]);
         let epochs = EpochHistory::new(create_genesis(&keys)).unwrap();
         let create_account =
@@ -61,7 +75,9 @@ impl Ledger {
             // Every seventh batch is empty, and request ids repeat every 50 heights.
             for member in (0..MEMBER_COUNT).filter(|_| height % 7 != 0) {
                 let operation_count = rng.random_range(1..=max_request_operations);
-                let results = (0..operation_count).map(|_| execute_random(&mut rng, &mut accounts));
+                let signer = checks_owner.then_some(MemberIndex(member));
+                let results =
+                    (0..operation_count).map(|_| execute_random(&mut rng, &mut accounts, signer));
                 let (operations, request_outcomes): (Vec<_>, Vec<_>) = results.unzip();
                 outcomes.extend(request_outcomes);
                 let key = get_request_key(member, height);
@@ -299,7 +315,11 @@ fn add_calls(request: Request, height: u64) -> Request {
 }
 
 /// Low account ids are far busier than high ones.
-fn execute_random(rng: &mut StdRng, accounts: &mut [Account]) -> (Operation, RowOutcome) {
+fn execute_random(
+    rng: &mut StdRng,
+    accounts: &mut [Account],
+    signer: Option<MemberIndex>,
+) -> (Operation, RowOutcome) {
     if rng.random_ratio(1, 30) {
         return (Operation::OpenAccount, RowOutcome::QuotaExceeded);
     }
@@ -308,6 +328,8 @@ fn execute_random(rng: &mut StdRng, accounts: &mut [Account]) -> (Operation, Row
     let amount = if rng.random_ratio(1, 30) { u64::MAX } else { rng.random_range(1..300) };
     let outcome = if from == to {
         RowOutcome::Invalid
+    } else if signer.is_some_and(|signer| signer != accounts[from].owner) {
+        RowOutcome::NotOwner
     } else if accounts[from].balance.0 < amount {
         RowOutcome::InsufficientFunds
     } else {

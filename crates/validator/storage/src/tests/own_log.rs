@@ -278,7 +278,7 @@ fn restart_discards_only_the_later_pages() {
 
 #[test]
 fn statement_of_an_own_account_needs_no_batch_that_has_a_page() {
-    let ledger = Ledger::generate(600, 8);
+    let ledger = Ledger::generate_with_owner_check(600, 8);
     let directory = ledger.init();
     let (storage, _) = ledger.open(directory.path());
     storage.start_own_log(MEMBER).unwrap();
