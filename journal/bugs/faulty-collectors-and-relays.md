@@ -9,12 +9,7 @@
 | Collectors send their sums 300 ms late | The honest leader was replaced on 3 of 3 seeds | A late sum, or any old certificate, cleared the suspicion of an omission | Overdue certificates cause a draw of new collectors |
 | 133 of 400 claim checks of 1 ms, and relay nothing | p99 13.6 s instead of 0.9 s, and three honest leaders replaced, on one seed | The claims lowered the median, so more honest validators trailed and were spared. The full code needs two thirds of its relays honest | Trailing validators relay under the full code: p99 0.74 s |
 
-The last attack has no effect on 100 validators, where 64 relays leave little to spare, so no test covers it. To repeat it:
-
-```sh
-case colluding --validators 400 --steal 100 --library-clients --requests 100 --onset 5 --duration 8 --faulty-leaders 0 \
-  --collusion claimed_timeout_ms=1,claimed_check_ms=1,withholds_shards=1,withholds_answers=1,complains=1,reports_loss=1
-```
+The last attack needs about 130 validators, because 64 relays leave little to spare among fewer. `third_that_claims_fast_checks_and_relays_nothing_delays_no_request_by_two_seconds` runs it.
 
 **Tests.** `leader_that_repeats_a_collector_in_its_plan_has_no_honest_validator_paused`, `f5_sum_of_an_earlier_collector_must_lie_within_one_current_part`,
 `collectors_that_send_their_sums_after_the_repeated_votes_are_replaced`, `collectors_that_omit_voters_and_repeat_an_old_certificate_are_replaced`.

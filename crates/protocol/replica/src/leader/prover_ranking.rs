@@ -93,6 +93,10 @@ impl<'a> ProverRanking<'a> {
         self.suitable.len() + self.busy_count
     }
 
+    pub fn iterate_idle(&self) -> impl Iterator<Item = ValidatorIndex> {
+        self.suitable.iter().map(|&(index, _)| index)
+    }
+
     pub fn count_idle(&self) -> usize {
         self.suitable.len()
     }

@@ -42,13 +42,14 @@ pub struct ProverRecord {
     /// Orders provers with equal predictions. It is private and random.
     pub tie_break: u32,
     pub assigned_ms: u64,
+    /// The time of its last verdict, and 0 unless that found a valid proof.
+    pub verified_ms: u64,
     pub waste: WasteAccount,
     pub assignment: Option<Assignment>,
     /// The ratio of its slowdown to the pool's, and the pool's `batch_count` at the last sample.
     measurement: Option<(f64, u64)>,
     /// The slowdown of its last answer, until the proof is verified.
     unverified_slowdown: Option<f64>,
-    has_delivered: bool,
     /// Consecutive assignments without an answer.
     pub timeout_count: u32,
 }
@@ -85,7 +86,7 @@ impl ProverRecord {
 
     /// Whether its `proof_count` includes a proof that this leader has verified.
     pub fn is_verified(&self) -> bool {
-        self.proof_count > 0 && self.has_delivered
+        self.proof_count > 0 && self.verified_ms > 0
     }
 
     /// The ratio of its slowdown to the pool's, if it was measured recently.
@@ -145,9 +146,9 @@ impl ProverRecord {
         self.unverified_slowdown = self.end_assignment(now, pool);
     }
 
-    pub fn record_verdict(&mut self, pool: &mut PoolState, is_valid: bool) {
+    pub fn record_verdict(&mut self, now: Time, pool: &mut PoolState, is_valid: bool) {
         self.proof_count = if is_valid { self.proof_count.saturating_add(1) } else { 0 };
-        self.has_delivered = is_valid;
+        self.verified_ms = if is_valid { now.monotonic_ms.max(1) } else { 0 };
         if let Some(slowdown) = self.unverified_slowdown.take().filter(|_| is_valid) {
             pool.slowdown = update_average(pool.slowdown, slowdown, 0.25);
             let weight = if slowdown < pool.min_slowdown { 0.5 } else { 0.05 };

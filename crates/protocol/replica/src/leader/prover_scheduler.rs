@@ -126,7 +126,7 @@ impl ProverScheduler {
         is_valid: bool,
     ) {
         let Some(prover) = self.provers.get_mut(&sender) else { return };
-        prover.record_verdict(&mut self.pool, is_valid);
+        prover.record_verdict(now, &mut self.pool, is_valid);
         // The batch no longer waits for `sender`, whose proof does not count as unused either.
         self.attempts.entry(id).and_modify(|attempt| attempt.retain(|(index, _)| *index != sender));
         if !is_valid {
@@ -178,6 +178,10 @@ impl ProverScheduler {
                     && limits.peers.contains(prover)
             };
             if earlier.is_some_and(|attempt| attempt.iter().any(is_timely)) {
+                if let Some(prover) = self.find_responsive_prover(now, limits, (batch, work_ms)) {
+                    self.start_attempt(now, limits, (batch, work_ms), &[prover]);
+                    assignments.push((vec![prover], batch.id));
+                }
                 continue;
             }
             let is_retry = earlier.is_some_and(|attempt| !attempt.is_empty());
@@ -242,6 +246,26 @@ impl ProverScheduler {
             }
             self.attempts.entry(batch.id).or_default().push((index, retry_ms));
         }
+    }
+
+    /// The provers that are idle at a retry may all be silent, because those that answer are busy. So
+    /// the first one that delivers a proof after the batch became late joins its attempt, once.
+    fn find_responsive_prover(
+        &self,
+        now: Time,
+        limits: SchedulerLimits,
+        (batch, work_ms): (BatchRef, u64),
+    ) -> Option<ValidatorIndex> {
+        let attempt = self.attempts.get(&batch.id)?;
+        let &(_, late_ms) = attempt.first()?;
+        let is_retried = attempt.iter().any(|(index, _)| {
+            self.get_assignment(*index, batch.id).is_some() && self.provers[index].assigned_ms >= late_ms
+        });
+        let is_responsive = |index: &ValidatorIndex| self.provers[index].verified_ms > late_ms;
+        if !is_retried || attempt.iter().any(|(index, _)| is_responsive(index)) {
+            return None;
+        }
+        self.rank_provers(now, limits, work_ms).iterate_idle().find(is_responsive)
     }
 
     /// The proof of `sender` shows how long those that were assigned before it should take. Their

@@ -112,6 +112,22 @@ fn v3_new_leader_assigns_only_provers_that_have_signed_its_certificate() {
 }
 
 #[test]
+fn v3_first_prover_that_delivers_after_a_retry_joins_it_once() {
+    let mut fixture = Fixture::new(&[8; 6], 0);
+    let unproved = [1, 2].map(|height| (create_batch_ref(height), WORK_MS));
+    let assign_provers = |fixture: &mut Fixture, time_ms, count| {
+        let limits = SchedulerLimits { has_backlog: true, ..create_limits(&fixture.peers) };
+        fixture.scheduler.assign_provers(create_time(time_ms), limits, &unproved[..count])
+    };
+    assert_eq!(assign_provers(&mut fixture, 0, 1).len(), 1);
+    let responsive = assign_provers(&mut fixture, 250, 2)[0].0[0];
+    assert_eq!(assign_provers(&mut fixture, 300, 2)[0].1, unproved[0].0.id);
+    fixture.deliver_proof(350, responsive.0, 2);
+    assert_eq!(assign_provers(&mut fixture, 350, 1), [(vec![responsive], unproved[0].0.id)]);
+    assert_eq!(assign_provers(&mut fixture, 360, 1), []);
+}
+
+#[test]
 fn v2_order_of_equal_provers_is_private_and_an_inflated_claim_does_not_change_it() {
     let list_choices = |counts| {
         (0..20).flat_map(|seed| Fixture::new(counts, seed).assign_provers(0, 1)).collect::<Vec<_>>()

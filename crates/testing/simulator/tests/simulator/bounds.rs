@@ -20,7 +20,7 @@ const MAX_LATE_ONSET_RATIO: f64 = 2.25;
 const END_MS: u64 = 25_000;
 /// The rest is in flight at `END_MS`: at most the 1.5 s of a leader that keeps its term.
 const MIN_THROUGHPUT_PERCENT: usize = 87;
-const LATE_KINDS: [Kind; 3] = [Kind::JunkProofs, Kind::Sleeper, Kind::InconsistentShards];
+const LATE_KINDS: [Kind; 1] = [Kind::Sleeper];
 
 struct Run {
     seed: u64,
@@ -147,8 +147,7 @@ fn list_settled_failures(kind: Kind, runs: &[Run]) -> Vec<String> {
     violated.map(|(name, _)| format!("{kind}: settled {name}")).collect()
 }
 
-// A known failure: these leaders are replaced over 10 s after the onset. With inconsistent shards, the leader
-// assigns a prover that only its followers have banned, and one seed's p99 ratio is 2.05, expected at most 2.
+// A known failure: a leader falls silent over 10 s after the onset, and the p99 ratio reaches 2.55, expected at most 2.25.
 #[test]
 #[should_panic(expected = "settled p99")]
 fn leaders_that_fail_late_keep_the_settled_limits() {

@@ -123,7 +123,6 @@ fn leader_cannot_raise_its_limits_by_delaying_proofs() {
 }
 
 #[test]
-#[ignore = "known failure: 4.7 s on 1 of 4 seeds, expected at most 3.95 s"]
 fn unproved_work_of_a_faulty_leader_does_not_replace_its_successor() {
     let strategy = "stall_after_ms=1000,own_filler_rate=110000,withholds_answers=1";
     check_seeds(4, |seed| create_scenario(seed, 16, 2, strategy), is_within_bound);

@@ -55,3 +55,25 @@ fn third_that_sends_junk_proofs_leaves_a_settled_p99_within_one_and_a_half_secon
 fn colluding_third_leaves_an_honest_leader_a_settled_p99_within_two_seconds() {
     check_case(Case::Attack(Kind::Colluding), 0, 2000);
 }
+
+/// The claims lower the median, so more honest validators trail. The full code needs them as relays.
+#[test]
+fn third_that_claims_fast_checks_and_relays_nothing_delays_no_request_by_two_seconds() {
+    let strategy = "claimed_timeout_ms=1,claimed_check_ms=1,withholds_shards=1,withholds_answers=1,\
+                    complains=1,reports_loss=1";
+    let options = CaseOptions {
+        steal: Some(100),
+        library_clients: true,
+        requests: 100,
+        onset: (ONSET_MS / 1000) as u16,
+        duration: 3,
+        faulty_leaders: 0,
+        collusion: strategy.parse().unwrap(),
+        ..CaseOptions::new(130)
+    };
+    check_seeds(
+        2,
+        |seed| Case::Attack(Kind::Colluding).create_scenario(&options, seed),
+        |_, report| report.term == 0 && report.get_longest_held_ms() <= 2000,
+    );
+}
