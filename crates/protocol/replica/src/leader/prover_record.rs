@@ -50,6 +50,8 @@ pub struct ProverRecord {
     measurement: Option<(f64, u64)>,
     /// The slowdown of its last answer, until the proof is verified.
     unverified_slowdown: Option<f64>,
+    /// Whether its last answer was late and overtaken, and so earns no trust.
+    has_failed: bool,
     /// Consecutive assignments without an answer.
     pub timeout_count: u32,
 }
@@ -59,7 +61,7 @@ pub struct Assignment {
     pub id: BatchId,
     pub late_ms: u64,
     pub is_withdrawn: bool,
-    /// Whether another prover has delivered the batch in time, so that load is no excuse.
+    /// Whether another prover has delivered the batch, or a later assignment, in time, so that load is no excuse.
     pub is_overtaken: bool,
     /// Whether it was the first choice of its attempt.
     pub is_primary: bool,
@@ -142,12 +144,13 @@ impl ProverRecord {
     /// Ends the assignment, and measures the prover by it.
     pub fn record_answer(&mut self, now: Time, pool: PoolState) {
         self.detect_failure(now);
+        self.has_failed = self.is_failing(now);
         self.timeout_count = 0;
         self.unverified_slowdown = self.end_assignment(now, pool);
     }
 
     pub fn record_verdict(&mut self, now: Time, pool: &mut PoolState, is_valid: bool) {
-        self.proof_count = if is_valid { self.proof_count.saturating_add(1) } else { 0 };
+        self.proof_count = if is_valid && !self.has_failed { self.proof_count.saturating_add(1) } else { 0 };
         self.verified_ms = if is_valid { now.monotonic_ms.max(1) } else { 0 };
         if let Some(slowdown) = self.unverified_slowdown.take().filter(|_| is_valid) {
             pool.slowdown = update_average(pool.slowdown, slowdown, 0.25);
@@ -172,9 +175,13 @@ impl ProverRecord {
         }
     }
 
+    fn is_failing(&self, now: Time) -> bool {
+        self.is_late(now) && self.assignment.is_some_and(|running| running.is_overtaken)
+    }
+
     /// A prover that is late with an overtaken assignment loses its record.
     fn detect_failure(&mut self, now: Time) {
-        if self.is_late(now) && self.assignment.is_some_and(|running| running.is_overtaken) {
+        if self.is_failing(now) {
             (self.proof_count, self.timeout_count) = (0, self.timeout_count.max(1));
         }
     }

@@ -100,9 +100,11 @@ impl ProverScheduler {
             if *index == sender {
                 *retry_ms = now.monotonic_ms + self.min_timeout_ms;
             }
-            let other = self.provers.get_mut(index).and_then(|prover| prover.assignment.as_mut());
-            if let Some(other) = other.filter(|other| other.id == id) {
-                other.is_overtaken |= now.monotonic_ms < assignment.late_ms;
+        }
+        let assigned_ms = self.provers[&sender].assigned_ms;
+        for prover in self.provers.values_mut().filter(|_| now.monotonic_ms < assignment.late_ms) {
+            if let Some(other) = &mut prover.assignment {
+                other.is_overtaken |= other.id == id || prover.assigned_ms < assigned_ms;
             }
         }
     }

@@ -128,6 +128,18 @@ fn v3_first_prover_that_delivers_after_a_retry_joins_it_once() {
 }
 
 #[test]
+fn v3_prover_that_is_late_while_a_later_assignment_is_timely_loses_its_trust() {
+    let mut fixture = Fixture::new(&[8; 2], 0);
+    let late = fixture.run_batches(1..2, |_| 100)[0];
+    assert_eq!(fixture.assign_provers(2000, 2), [late]);
+    let timely = fixture.assign_provers(2010, 3)[0];
+    fixture.deliver_proof(2200, timely, 3);
+    // The other measurement is worse, so only the loss of trust changes the first choice.
+    fixture.deliver_proof(2301, late, 2);
+    assert_eq!(fixture.assign_provers(3000, 4)[0], timely);
+}
+
+#[test]
 fn v2_order_of_equal_provers_is_private_and_an_inflated_claim_does_not_change_it() {
     let list_choices = |counts| {
         (0..20).flat_map(|seed| Fixture::new(counts, seed).assign_provers(0, 1)).collect::<Vec<_>>()
