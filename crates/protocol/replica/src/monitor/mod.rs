@@ -244,7 +244,11 @@ impl LeaderMonitor {
             .max(self.progress.term_start_ms());
         let start_ms = resumed_ms.max(self.health.get_interrupted_ms());
         let counted_ms = elapsed_ms.min(now.since(start_ms));
-        let waits = self.progress.measure_waits(now, observation, (start_ms, counted_ms));
+        let mut waits = self.progress.measure_waits(now, observation, (start_ms, counted_ms));
+        // What a congested network has lost spreads by pulls, which takes several round trips.
+        let repaired_ms = self.health.get_interrupted_ms() + settings.leader_timeout_ms;
+        waits.proof_ms = waits.proof_ms.min(now.since(repaired_ms));
+        waits.certificate_ms = waits.certificate_ms.min(now.since(repaired_ms));
         let deadlines = self.get_deadlines(settings);
         let allowance_ms = self.progress.batches().front().map_or(0, |batch| batch.allowance_ms);
         let timeouts =

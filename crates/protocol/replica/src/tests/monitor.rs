@@ -389,6 +389,17 @@ fn l3_leader_is_not_blamed_while_no_peer_answers_promptly() {
 }
 
 #[test]
+fn l3_timeouts_of_a_proof_and_a_certificate_start_one_timeout_after_congestion() {
+    for (proved_height, expected) in [(0, ProofTimeout), (1, FinalityTimeout)] {
+        let mut fixture = Fixture::create_idle();
+        fixture.monitor.append_batch(fixture.now, Height(1), 0);
+        fixture.observation.proved_height = Height(proved_height);
+        fixture.wait_for_complaint(|fixture| fixture.observation.timely_reply_ms = 10_000);
+        assert_eq!(fixture.wait_for_complaint(Fixture::receive_message), Some((2010, expected)));
+    }
+}
+
+#[test]
 fn l3_each_proposal_has_its_own_timeout() {
     let mut fixture = Fixture::create_idle();
     fixture.observation.has_proposal = true;
