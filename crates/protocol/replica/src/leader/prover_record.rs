@@ -150,7 +150,8 @@ impl ProverRecord {
     }
 
     pub fn record_verdict(&mut self, now: Time, pool: &mut PoolState, is_valid: bool) {
-        self.proof_count = if is_valid && !self.has_failed { self.proof_count.saturating_add(1) } else { 0 };
+        self.proof_count =
+            if is_valid && !self.has_failed { self.proof_count.saturating_add(1) } else { 0 };
         self.verified_ms = if is_valid { now.monotonic_ms.max(1) } else { 0 };
         if let Some(slowdown) = self.unverified_slowdown.take().filter(|_| is_valid) {
             pool.slowdown = update_average(pool.slowdown, slowdown, 0.25);

@@ -261,7 +261,8 @@ impl ProverScheduler {
         let attempt = self.attempts.get(&batch.id)?;
         let &(_, late_ms) = attempt.first()?;
         let is_retried = attempt.iter().any(|(index, _)| {
-            self.get_assignment(*index, batch.id).is_some() && self.provers[index].assigned_ms >= late_ms
+            self.get_assignment(*index, batch.id).is_some()
+                && self.provers[index].assigned_ms >= late_ms
         });
         let is_responsive = |index: &ValidatorIndex| self.provers[index].verified_ms > late_ms;
         if !is_retried || attempt.iter().any(|(index, _)| is_responsive(index)) {
