@@ -106,6 +106,10 @@ impl Gossip {
         self.profiles.own_mut()
     }
 
+    pub fn set_aggregation_load(&mut self, load: crate::AggregationLoad) {
+        self.profiles.set_aggregation_load(load);
+    }
+
     /// The last time at which a probe was answered within a quarter of the leader timeout.
     pub fn timely_reply_ms(&self) -> u64 {
         self.timely_reply_ms

@@ -30,8 +30,8 @@ pub struct BatchPolicy {
     pending: VecDeque<PendingBatch>,
     /// The moving average of the time from a proof's broadcast to its certificate.
     certification_ms: u64,
-    /// The moving average of the time from a cut to its certificate.
-    batch_time_ms: u64,
+    /// The same from a cut until its batch is ordered. It shows this leader's queues, and no prover's time.
+    ordering_ms: u64,
     /// The certificates since the last late one, or the last backlog.
     timely_count: usize,
     finalized_times_ms: VecDeque<u64>,
@@ -42,7 +42,8 @@ struct PendingBatch {
     operation_count: usize,
     /// Whether it exceeds the preferred work.
     is_large: bool,
-    cut_ms: u64,
+    /// `None` once it is ordered.
+    cut_ms: Option<u64>,
     proof_ms: Option<u64>,
 }
 
@@ -142,23 +143,27 @@ impl BatchPolicy {
         let raised_count = self.full_count + self.full_count.div_ceil(16);
         self.full_count =
             preferred_count.unwrap_or(raised_count).clamp(1, self.max_operation_count);
+        if self.is_keeping_up() {
+            let fitting_count = preferred_count.unwrap_or(operation_count) as u64;
+            let sample_ms = self.last_interval_ms * fitting_count / operation_count.max(1) as u64;
+            self.fill_ms = update_delay_average(self.fill_ms, sample_ms);
+        }
         let is_large = preferred_count.is_some_and(|count| operation_count > count);
-        let cut_ms = self.last_cut_ms.unwrap_or(0);
         self.pending.push_back(PendingBatch {
             height,
             operation_count,
             is_large,
-            cut_ms,
+            cut_ms: self.last_cut_ms,
             proof_ms: None,
         });
     }
 
-    /// `small_count` is `None` if the last batch was small.
-    pub fn record_fill_time(&mut self, operation_count: usize, small_count: Option<usize>) {
-        let sample_ms = small_count.map_or(self.last_interval_ms, |count| {
-            self.last_interval_ms * count as u64 / operation_count.max(1) as u64
-        });
-        self.fill_ms = update_delay_average(self.fill_ms, sample_ms);
+    /// The heights up to `height` are ordered.
+    pub fn record_ordering(&mut self, now: Time, height: Height) {
+        let ordered = self.pending.iter_mut().take_while(|batch| batch.height <= height);
+        for cut_ms in ordered.filter_map(|batch| batch.cut_ms.take()) {
+            self.ordering_ms = update_delay_average(self.ordering_ms, now.since(cut_ms));
+        }
     }
 
     pub fn record_proof(&mut self, now: Time, height: Height) {
@@ -174,16 +179,12 @@ impl BatchPolicy {
             if let Some(sample_ms) = batch.proof_ms.map(|proof_ms| now.since(proof_ms)) {
                 let average_ms = update_delay_average(self.certification_ms, sample_ms);
                 self.certification_ms = average_ms.min(2 * sample_ms);
-                self.batch_time_ms =
-                    update_delay_average(self.batch_time_ms, now.since(batch.cut_ms));
-                let max_ms =
-                    self.get_latency_ms(settings) * self.tuning.timely_batch_permille / 1000;
-                // Small batches that barely carry the load would gain nothing, at the highest cost.
-                let min_fill_ms =
-                    settings.full_batch_interval_ms * self.tuning.min_fill_percent / 100;
-                let is_timely = self.batch_time_ms <= max_ms
-                    && !self.is_congested(settings)
-                    && (self.is_keeping_up() || self.fill_ms >= min_fill_ms);
+                let max_permille = match self.is_keeping_up() {
+                    true => self.tuning.late_ordering_permille,
+                    false => self.tuning.timely_votes_permille,
+                };
+                let is_timely = !self.is_congested(settings)
+                    && self.ordering_ms <= self.get_latency_ms(settings) * max_permille / 1000;
                 self.set_timely_count(if is_timely { self.timely_count + 1 } else { 0 });
             }
         }
@@ -191,7 +192,10 @@ impl BatchPolicy {
 
     pub fn get_permit(&mut self, now: Time, input: PolicyInput) -> Permit {
         self.record_finality(now, input.finalized_height, input.settings);
-        if input.waiting_count > MAX_BATCH_OPERATIONS / 2 || !input.settings.allows_small_batches {
+        let Settings { batch_interval_ms, small_batch_interval_ms, .. } = input.settings;
+        if input.waiting_count > MAX_BATCH_OPERATIONS / 2
+            || small_batch_interval_ms >= batch_interval_ms
+        {
             self.set_timely_count(0);
         }
         self.pending.retain(|batch| batch.height <= input.tip_height);
@@ -231,7 +235,7 @@ impl BatchPolicy {
         let was_keeping_up = self.is_keeping_up();
         self.timely_count = timely_count;
         if was_keeping_up && !self.is_keeping_up() {
-            self.full_count = self.max_operation_count;
+            (self.full_count, self.fill_ms) = (self.max_operation_count, 0);
         }
     }
 
@@ -267,8 +271,14 @@ impl BatchPolicy {
     /// rate, unless the quorum keeps up.
     fn get_full_interval_ms(&self, input: PolicyInput) -> u64 {
         let Settings { batch_interval_ms, full_batch_interval_ms, .. } = input.settings;
-        if input.waiting_count >= self.max_operation_count || self.is_keeping_up() {
+        if input.waiting_count >= self.max_operation_count {
             return full_batch_interval_ms;
+        }
+        if self.is_keeping_up() {
+            // A load that overflows small batches would gain nothing from their rate, at the highest cost.
+            let Settings { small_batch_interval_ms, overflow_interval_ms, .. } = input.settings;
+            let is_overflowing = self.fill_ms < small_batch_interval_ms;
+            return if is_overflowing { overflow_interval_ms } else { small_batch_interval_ms };
         }
         // Rarer batches help a slow voter. If all votes are late, bytes are the limit, and they do not.
         let lag_limit_ms = (input.quorum_lag_ms * self.tuning.quorum_lag_percent / 100)

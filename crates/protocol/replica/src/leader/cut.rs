@@ -30,8 +30,6 @@ pub(crate) struct Cut {
     pub selected: Vec<Selected>,
     /// The operations that fit in the preferred work, if the selection has more.
     pub preferred_count: Option<usize>,
-    /// The operations that a small batch would have held, unless the leader asked for one.
-    pub small_count: Option<usize>,
     /// In place of requests.
     pub seal: Option<Seal>,
 }
@@ -67,8 +65,8 @@ impl Cut {
         let requests = || self.selected.iter().map(|selected| &selected.signed.request);
         let operations: Vec<_> =
             requests().flat_map(|request| request.iterate_operations()).collect();
-        let small = system.get_preferred_cost();
-        let mut work_ms = size.preferred_work_ms.unwrap_or(small.work_ms).min(size.max_work_ms);
+        let small_work_ms = system.get_preferred_cost().work_ms;
+        let mut work_ms = size.preferred_work_ms.unwrap_or(small_work_ms).min(size.max_work_ms);
         let mut length = system.choose_batch_length(&operations, work_ms);
         let is_full =
             length < operations.len() && system.estimate_cost(&operations).work_ms > work_ms;
@@ -86,10 +84,6 @@ impl Cut {
         });
         let request_count = fitting.count().max(1);
         self.preferred_count = preferred_count;
-        self.small_count = size.preferred_work_ms.map(|_| {
-            let prefix = &operations[..operations.len().min(small.max_operation_count)];
-            system.choose_batch_length(prefix, small.work_ms)
-        });
         self.selected.truncate(request_count);
         self.selected.sort_unstable_by_key(Selected::sequence);
         self

@@ -6,12 +6,11 @@ use serde::Deserialize;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct PacingTuning {
-    /// O5: the quorum keeps up after this many timely certificates in a row.
+    /// O5: the quorum keeps up after this many certificates in a row without delayed votes, during which
+    /// ordering took no longer than timely votes may.
     pub min_timely_count: usize,
-    /// O5: a certificate is timely if no votes are delayed, and the mean time from a cut is within this share of `B`.
-    pub timely_batch_permille: u64,
-    /// O5: a small batch must also take this share of the shortest interval to fill.
-    pub min_fill_percent: u64,
+    /// O5: it stops keeping up at a delayed vote, or when ordering takes over this share of `B`.
+    pub late_ordering_permille: u64,
     /// O5: until then, this share of `B` is the preferred work of a batch.
     pub preferred_work_permille: u64,
     /// O5: batches of that work follow each other at this share of `I`.
@@ -68,8 +67,7 @@ impl Default for PacingTuning {
     fn default() -> Self {
         Self {
             min_timely_count: 16,
-            timely_batch_permille: 300,
-            min_fill_percent: 120,
+            late_ordering_permille: 250,
             preferred_work_permille: 125,
             preferred_interval_percent: 75,
             burst_count: 4,

@@ -71,22 +71,42 @@ fn o5_slow_voter_makes_batches_rarer_and_larger_up_to_a_limit() {
     }
 }
 
-/// Cuts 1,800 operations every 60 ms until 840 ms, of which a small batch holds `small_count`.
+/// Cuts 1,800 operations every 60 ms until 900 ms, of which a small batch holds `small_count`.
 fn cut_steadily(policy: &mut BatchPolicy, small_count: usize) {
-    for time_ms in (0..=840).step_by(60) {
+    for time_ms in (0..=900).step_by(60) {
         policy.record_cut(create_time(time_ms), create_input(1800));
-        policy.record_fill_time(1800, Some(small_count));
+        policy.record_batch(Height(0), 1800, Some(small_count));
     }
 }
 
 #[test]
-fn o5_batches_stay_large_if_small_ones_would_barely_carry_the_load() {
-    let capacity = ProverCapacity { max_work_ms: 500, idle_count: 8 };
-    for (small_count, expected) in [(1260, None), (860, Some(125))] {
+fn o5_load_that_would_overflow_small_batches_keeps_the_interval() {
+    // Full batches start with a burst of 4, and then keep intervals of 33 or 60 ms.
+    for (small_count, expected) in [(1260, 34), (1090, 34), (860, 20)] {
         let mut policy = BatchPolicy::new(&Config::default());
+        finalize_batches(&mut policy, 0, 1..17, 0);
         cut_steadily(&mut policy, small_count);
-        finalize_batches(&mut policy, 1000, 1..40, 100);
-        assert_eq!(policy.choose_size(create_input(10), 1, capacity).preferred_work_ms, expected);
+        assert_eq!(count_cuts(&mut policy, 2000, 1800), expected, "{small_count} fit");
+    }
+}
+
+#[test]
+fn o5_slow_ordering_keeps_batches_large_and_slow_proofs_do_not() {
+    let capacity = ProverCapacity { max_work_ms: 500, idle_count: 8 };
+    let (mut policy, mut height) = (BatchPolicy::new(&Config::default()), Height(0));
+    for (ordering_ms, expected) in [(200, false), (150, true), (200, true), (300, false)] {
+        for _ in 0..40 {
+            height = height.next();
+            let get_time = |offset_ms| create_time(1000 * height.0 + offset_ms);
+            policy.record_cut(get_time(0), create_input(1800));
+            policy.record_batch(height, 1800, None);
+            policy.record_ordering(get_time(ordering_ms), height);
+            policy.record_proof(get_time(400), height);
+            policy.record_finality(get_time(500), height, SETTINGS);
+        }
+        let is_small =
+            policy.choose_size(create_input(10), 1, capacity).preferred_work_ms.is_none();
+        assert_eq!(is_small, expected, "ordering takes {ordering_ms} ms");
     }
 }
 
@@ -97,19 +117,17 @@ fn o5_batches_are_small_and_frequent_only_while_the_quorum_keeps_up() {
         let size = policy.choose_size(create_input(6000), 1, capacity);
         (size.preferred_work_ms, size.min_operation_count)
     };
-    for cause in ["backlog", "aggregation", "votes", "proofs"] {
+    for cause in ["backlog", "aggregation", "votes"] {
         let mut policy = BatchPolicy::new(&Config::default());
-        cut_steadily(&mut policy, 1260);
         finalize_batches(&mut policy, 1000, 1..16, 100);
         assert_eq!(get_size(&policy), (Some(125), 3000));
         finalize_batches(&mut policy, 1000, 16..17, 100);
-        assert_eq!((get_size(&policy), count_cuts(&mut policy, 1000, 5000)), ((None, 6000), 37));
+        assert_eq!(get_size(&policy), (None, 6000));
         let (now, mut input) = (create_time(2200), create_input(10));
         match cause {
             "backlog" => input.waiting_count = MAX_COUNT,
-            "aggregation" => input.settings.allows_small_batches = false,
-            "votes" => finalize_batches(&mut policy, 2200, 17..27, 200),
-            _ => finalize_batches(&mut policy, 2500, 17..20, 100),
+            "aggregation" => input.settings.small_batch_interval_ms = 60,
+            _ => finalize_batches(&mut policy, 2200, 17..27, 200),
         }
         policy.get_permit(now, input);
         assert_eq!(get_size(&policy), (Some(125), 3000), "{cause}");

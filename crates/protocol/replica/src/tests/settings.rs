@@ -71,25 +71,26 @@ fn o5_few_threads_stretch_only_the_interval_of_batches_that_are_not_full() {
 
 #[test]
 fn o5_small_ledger_shortens_the_interval_only_while_it_can_aggregate_that_rate() {
-    // The validators, their interval, their cost, whether they lag, and the interval of full batches.
+    // The validators, their interval, their cost, whether they lag, and the intervals of full and of small batches.
     for (size, batch_interval_ms, batch_core_ms, is_behind, expected_ms) in [
-        (4, 60, 360, false, 30),
-        (4, 60, 361, false, 60),
-        (4, 60, 300, true, 60),
-        (4, 200, 300, false, 200),
-        (10, 60, 600, false, 30),
-        (10, 60, 600, true, 60),
-        (25, 60, 600, true, 30),
+        (4, 60, 288, false, (30, 33)),
+        (4, 60, 480, false, (50, 50)),
+        (4, 60, 672, false, (60, 70)),
+        (4, 60, 2000, false, (60, 100)),
+        (4, 60, 300, true, (60, 100)),
+        (4, 200, 300, false, (200, 200)),
+        (10, 60, 600, false, (30, 33)),
+        (10, 60, 600, true, (60, 60)),
+        (25, 60, 600, true, (30, 33)),
     ] {
         let own = Profile { batch_interval_ms, ..create_profile(8) };
         let mut table = ProfileTable::new(create_committee(size), own, 32);
         let load = crate::AggregationLoad { batch_core_ms, is_behind, min_batch_interval_ms: 0 };
-        table.own_mut().min_batch_interval_ms =
-            table.compute_settings().compute_min_interval_ms(load) as u32;
+        table.set_aggregation_load(load);
         let settings = table.compute_settings();
-        assert_eq!(settings.full_batch_interval_ms, expected_ms, "{size} validators, {load:?}");
-        assert_eq!(settings.allows_small_batches, expected_ms == 30);
-        assert_eq!(settings.vote_interval_ms, expected_ms * 96 / 100);
+        let intervals_ms = (settings.full_batch_interval_ms, settings.small_batch_interval_ms);
+        assert_eq!(intervals_ms, expected_ms, "{size} validators, {load:?}");
+        assert_eq!(settings.vote_interval_ms, expected_ms.0 * 96 / 100);
     }
 }
 
