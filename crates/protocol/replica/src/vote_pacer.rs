@@ -9,9 +9,18 @@ pub struct VotePacer {
     max_height: Height,
     /// The time up to which `max_height` has advanced.
     updated_ms: u64,
+    discounted_height: Height,
 }
 
 impl VotePacer {
+    /// The batch at `height` needs `discount_ms` less than an interval. Each height counts once.
+    pub fn discount_batch(&mut self, height: Height, discount_ms: u64) {
+        if height > self.discounted_height {
+            self.discounted_height = height;
+            self.updated_ms = self.updated_ms.saturating_sub(discount_ms);
+        }
+    }
+
     /// The limit gains one height per `interval_ms`, up to a window above `ordered_height`.
     pub fn get_max_height(
         &mut self,

@@ -42,8 +42,10 @@ struct PendingBatch {
     operation_count: usize,
     /// Whether it exceeds the preferred work.
     is_large: bool,
-    /// `None` once it is ordered.
-    cut_ms: Option<u64>,
+    /// Whether it is of the largest size class.
+    is_largest: bool,
+    cut_ms: u64,
+    is_ordered: bool,
     proof_ms: Option<u64>,
 }
 
@@ -111,7 +113,14 @@ impl BatchPolicy {
         let latency_ms = self.get_latency_ms(input.settings);
         // A larger proof would take longer than the other half waits for its batches, unless those are delayed.
         let is_delayed = self.get_full_interval_ms(input) > self.get_usual_limit_ms(input.settings);
-        let part_count = if is_delayed { 1 } else { 2 * batch_count.min(capacity.idle_count) };
+        // Finality is in order, so behind a batch of the largest class a smaller one is no sooner final.
+        let is_behind_largest = input.waiting_count >= self.max_operation_count
+            && self.pending.iter().any(|batch| batch.is_largest && batch.proof_ms.is_none());
+        let part_count = if is_delayed || is_behind_largest {
+            1
+        } else {
+            2 * batch_count.min(capacity.idle_count)
+        };
         // The next class above a small batch adds no more time than one interval.
         let part_count = (part_count - usize::from(self.is_keeping_up())).max(1);
         let work_ms = latency_ms * self.tuning.preferred_work_permille / 1000;
@@ -153,7 +162,9 @@ impl BatchPolicy {
             height,
             operation_count,
             is_large,
-            cut_ms: self.last_cut_ms,
+            is_largest: false,
+            cut_ms: self.last_cut_ms.unwrap_or(0),
+            is_ordered: false,
             proof_ms: None,
         });
     }
@@ -161,8 +172,18 @@ impl BatchPolicy {
     /// The heights up to `height` are ordered.
     pub fn record_ordering(&mut self, now: Time, height: Height) {
         let ordered = self.pending.iter_mut().take_while(|batch| batch.height <= height);
-        for cut_ms in ordered.filter_map(|batch| batch.cut_ms.take()) {
-            self.ordering_ms = update_delay_average(self.ordering_ms, now.since(cut_ms));
+        for batch in ordered.filter(|batch| !batch.is_ordered) {
+            batch.is_ordered = true;
+            self.ordering_ms = update_delay_average(self.ordering_ms, now.since(batch.cut_ms));
+        }
+    }
+
+    /// With scattered accounts, a batch of the largest class has few operations and a long proof.
+    pub fn record_largest_batch(&mut self, height: Height, settings: Settings) {
+        if let Some(batch) = self.pending.iter_mut().find(|batch| batch.height == height)
+            && !std::mem::replace(&mut batch.is_largest, true)
+        {
+            self.paced_until_ms = self.paced_until_ms.saturating_sub(settings.largest_discount_ms);
         }
     }
 
@@ -242,7 +263,16 @@ impl BatchPolicy {
     /// The further batches that may lack a certificate.
     fn count_room(&mut self, now: Time, settings: Settings) -> usize {
         let PacingTuning { min_window, min_window_percent, max_window_percent, .. } = self.tuning;
-        let largest_count = self.pending.iter().map(|batch| batch.operation_count).max();
+        let has_largest = self.pending.iter().any(|batch| batch.is_largest);
+        let counts = self.pending.iter().map(|batch| batch.operation_count);
+        let largest_count = if has_largest { Some(MAX_BATCH_OPERATIONS) } else { counts.max() };
+        // No certificate of a burst is due yet, so the idle provers need not wait for one.
+        let is_young =
+            |batch: &PendingBatch| now.since(batch.cut_ms) < self.get_latency_ms(settings) / 2;
+        let is_burst = has_largest
+            && !self.is_congested(settings)
+            && self.pending.front().is_some_and(is_young);
+        let min_window = if is_burst { 2 * min_window } else { min_window };
         let growth_percent = max_window_percent.saturating_sub(min_window_percent)
             * largest_count.unwrap_or(0) as u64
             / MAX_BATCH_OPERATIONS as u64;

@@ -27,6 +27,8 @@ const SETTINGS: Settings = Settings {
     small_batch_interval_ms: 33,
     overflow_interval_ms: 60,
     vote_interval_ms: 28,
+    largest_discount_ms: 10,
+    vote_discount_ms: 10,
     max_unproved_count: 64,
     waste_interval_ms: 960,
     fair_share: 160,

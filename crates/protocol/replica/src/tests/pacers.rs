@@ -218,3 +218,72 @@ fn o4_voter_that_has_caught_up_votes_after_one_interval() {
     pacer.get_max_height(create_time(0), Height(0), 50);
     assert_eq!(pacer.get_max_height(create_time(50), Height(1000), 50), Height(1001));
 }
+
+#[test]
+fn o4_discount_raises_the_rate_once_for_each_height() {
+    let count_heights = |repeat_count| {
+        let (mut pacer, mut height) = (VotePacer::default(), Height(0));
+        for time_ms in 10_000..=16_000 {
+            let max_height = pacer.get_max_height(create_time(time_ms), height, 30);
+            while height < max_height {
+                height = height.next();
+                (0..repeat_count).for_each(|_| pacer.discount_batch(height, 10));
+            }
+        }
+        height.0
+    };
+    // The first window of 64 heights is free, and its discounts are worth 32 more.
+    assert_eq!([0, 1, 2].map(count_heights), [64 + 200, 96 + 300, 96 + 300]);
+}
+
+/// Cuts a deep backlog into batches of 6,000 operations for `duration_ms`. Each gets its certificate
+/// after `batch_time_ms`. Returns the times of the cuts.
+fn drain_backlog(is_largest: bool, batch_time_ms: u64, duration_ms: u64) -> Vec<u64> {
+    let (mut policy, mut cut_times_ms) = (BatchPolicy::new(&Config::default()), Vec::new());
+    for time_ms in 0..duration_ms {
+        let finalized_count =
+            cut_times_ms.partition_point(|cut_ms| cut_ms + batch_time_ms <= time_ms);
+        let input = PolicyInput {
+            finalized_height: Height(finalized_count as u64),
+            ..create_input(1 << 20)
+        };
+        if let Permit::Now { .. } = policy.get_permit(create_time(time_ms), input) {
+            cut_times_ms.push(time_ms);
+            let height = Height(cut_times_ms.len() as u64);
+            policy.record_cut(create_time(time_ms), input);
+            policy.record_batch(height, 6000, Some(2800));
+            if is_largest {
+                policy.record_largest_batch(height, SETTINGS);
+            }
+        }
+    }
+    cut_times_ms
+}
+
+#[test]
+fn o5_burst_of_the_largest_class_gets_twice_the_window_and_a_stall_no_more() {
+    let count_cuts = |is_largest| drain_backlog(is_largest, 10_000, 5000).len();
+    assert_eq!([false, true].map(count_cuts), [8, 16]);
+}
+
+#[test]
+fn o5_largest_class_reaches_50_batches_a_second_although_each_takes_900_ms() {
+    let count_last_second = |is_largest| {
+        drain_backlog(is_largest, 900, 10_000).iter().filter(|&&cut_ms| cut_ms >= 9000).count()
+    };
+    assert_eq!([false, true].map(count_last_second), [15, 50]);
+}
+
+#[test]
+fn o5_batch_behind_an_unproved_one_of_the_largest_class_takes_a_whole_backlog() {
+    let capacity = ProverCapacity { max_work_ms: 500, idle_count: 8 };
+    let mut policy = BatchPolicy::new(&Config::default());
+    let get_min_count = |policy: &BatchPolicy, waiting_count| {
+        policy.choose_size(create_input(waiting_count), 4, capacity).min_operation_count
+    };
+    policy.record_batch(Height(1), MAX_COUNT, Some(8000));
+    policy.record_largest_batch(Height(1), SETTINGS);
+    assert_eq!([8000, 40_000].map(|count| get_min_count(&policy, count)), [1000, 40_000]);
+    policy.record_proof(create_time(0), Height(1));
+    assert_eq!(get_min_count(&policy, 40_000), 5000);
+}

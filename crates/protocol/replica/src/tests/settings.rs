@@ -60,6 +60,11 @@ fn o4_false_thread_counts_cannot_make_a_voter_stricter_than_the_leader() {
             table.compute_settings()
         });
         assert!(voter.vote_interval_ms < leader.full_batch_interval_ms, "{size} validators");
+        let largest_interval_ms = leader.full_batch_interval_ms - leader.largest_discount_ms;
+        assert!(
+            voter.vote_interval_ms - voter.vote_discount_ms < largest_interval_ms,
+            "{size} validators"
+        );
     }
 }
 
