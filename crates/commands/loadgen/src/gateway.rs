@@ -4,7 +4,7 @@
 //! The time that this process spends on responses counts as the gateway's, so it uses h2 directly,
 //! with one task for each connection and all its calls.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
@@ -94,6 +94,7 @@ impl GatewayTarget {
         cluster: &Path,
         member: MemberIndex,
         max_call_length: usize,
+        daily_limit: Option<u64>,
     ) -> anyhow::Result<Self> {
         // Not the system's temporary directory, where an fsync may cost nothing.
         let directory = TempDir::with_prefix_in("gateway-", cluster)?;
@@ -102,7 +103,12 @@ impl GatewayTarget {
         command.args(["gateway", "--create"]);
         command.arg("--member").arg(member.to_string()).arg("--cluster").arg(cluster);
         command.arg("--data-dir").arg(directory.path().join("data"));
-        command.arg("--token-file").arg(&token_path);
+        match daily_limit {
+            Some(limit) => {
+                command.arg("--tokens").arg(add_limited_token(&token_path, limit).await?)
+            }
+            None => command.arg("--token-file").arg(&token_path),
+        };
         let process = GatewayProcess::start(command).await?;
         let url = &process.url;
         let token = std::fs::read_to_string(token_path)?;
@@ -151,6 +157,20 @@ impl GatewayTarget {
         let connection = &self.connections[rows[0].row_index % CONNECTION_COUNT];
         _ = connection.send(Call { rows, scheduled_at, on_result: Box::new(on_result) });
     }
+}
+
+/// Writes the token to `token_path`, and returns the path of the gateway's file. The name is new, so
+/// nothing of `daily_limit` is spent.
+async fn add_limited_token(token_path: &Path, daily_limit: u64) -> anyhow::Result<PathBuf> {
+    let (tokens_path, name) = (token_path.with_extension("toml"), uuid::Uuid::now_v7().simple());
+    let mut command = Command::new(std::env::current_exe()?);
+    command.args(["token", "add", "--name", &name.to_string()]);
+    command.args(["--max-daily-amount", &daily_limit.to_string()]);
+    command.arg("--tokens").arg(&tokens_path).arg("--output").arg(token_path);
+    let output = command.output().await?;
+    let error = String::from_utf8_lossy(&output.stderr);
+    anyhow::ensure!(output.status.success(), "`token add` failed: {error}");
+    Ok(tokens_path)
 }
 
 impl TransfersRoute {

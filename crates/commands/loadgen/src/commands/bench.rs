@@ -86,6 +86,9 @@ pub struct Arguments {
     #[arg(long, value_name = "COUNT", default_value_t = 1, requires = "gateway")]
     #[arg(value_parser = clap::value_parser!(u16).range(1..=MAX_REQUEST_OPERATIONS as i64))]
     gateway_call_length: u16,
+    /// Call the gateway with a named token that has this daily limit. The gateway then keeps a call log
+    #[arg(long, value_name = "N", requires = "gateway")]
+    gateway_daily_limit: Option<u64>,
     /// Send only these members' rows. `replay` merges the receipts of all machines
     #[arg(long, value_name = "FIRST-LAST", value_parser = parse_index_range, help_heading = "Several machines")]
     members: Option<RangeInclusive<u16>>,
@@ -208,8 +211,13 @@ impl Arguments {
             Some(member) => {
                 let member = session.resolve_member(Some(member))?;
                 Some(
-                    GatewayTarget::start(&self.cluster, member, self.gateway_call_length.into())
-                        .await?,
+                    GatewayTarget::start(
+                        &self.cluster,
+                        member,
+                        self.gateway_call_length.into(),
+                        self.gateway_daily_limit,
+                    )
+                    .await?,
                 )
             }
             None => None,
