@@ -102,6 +102,7 @@ time. The current rules and figures are in [docs/](../docs), and [bugs/](bugs/RE
 - [Failover from a validator that is silent, slow or lying](client-failover.md)
 - [Receipts from a second validator, and three copies of an omitted request](secondary-receipts.md)
 - [A client on a forgetful or slow link](client-links.md)
+- [Several requests in flight under a daily limit](concurrent-budgets.md)
 - [History without the member's own validator](history-reads.md)
 - [Answers that cannot look whole when they are not](whole-answers.md)
 

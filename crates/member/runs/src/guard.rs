@@ -145,6 +145,7 @@ pub(crate) fn create_call_guard(
 
 #[cfg(test)]
 mod tests {
+    use silverbrook_submitter::BUDGET_GUARD_COUNT;
     use silverbrook_types::limits::{MAX_REQUEST_CALLS, MAX_REQUEST_OPERATIONS};
 
     use super::*;
@@ -156,7 +157,7 @@ mod tests {
         let text = format!("from,to,amount,reference,id\n{}\n", rows.join("\n"));
         let file = PaymentFile::parse(text.as_bytes(), Default::default()).unwrap();
         let calls = create_file_guard(&file, Height(1), None).create_calls(KeyDigest::default());
-        assert!(calls.len() + 4 <= MAX_REQUEST_CALLS, "{}", calls.len());
+        assert!(calls.len() + 3 + BUDGET_GUARD_COUNT <= MAX_REQUEST_CALLS, "{}", calls.len());
         assert!(calls.iter().map(|call| call.key).all_unique());
     }
 }

@@ -14,6 +14,7 @@
 
 mod admission;
 mod barrier;
+mod budget;
 mod cache;
 mod checkpoint;
 mod compatibility;
@@ -43,6 +44,7 @@ use tokio::sync::{Notify, SetOnce, mpsc, watch};
 use tokio::task::JoinSet;
 
 use self::barrier::HeightBarrier;
+pub use self::budget::BUDGET_GUARD_COUNT;
 use self::cache::LaneCursor;
 pub use self::cache::{KeyCache, MAX_CACHED_FILES};
 use self::checkpoint::Checkpoints;
@@ -256,8 +258,10 @@ impl Submitter {
     ) -> Result<(Option<Resolution>, Vec<RequestId>)> {
         let (mut calls, mut request_ids) = (Vec::new(), Vec::new());
         let handle = self.state.admit_call(submission, true, |call| calls.push(call))?;
-        let sending =
-            tokio::time::timeout(timeout, sender::send_group(&self.state, calls, &mut request_ids));
+        let sending = tokio::time::timeout(
+            timeout,
+            sender::send_group(&self.state, calls, None, &mut request_ids),
+        );
         let resolving = self.state.resolve_handle(&handle, timeout);
         let (sent, resolution) = tokio::select! {
             results = async { tokio::join!(sending, resolving) } => results,

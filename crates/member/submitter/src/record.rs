@@ -9,7 +9,6 @@ use silverbrook_types::{
     Amount, Call, ContentDigest, Digest, Height, KeyDigest, Operation, Outcome, RequestId, encode,
 };
 
-use crate::guard::compute_guard_key;
 use crate::key::RelatedDigest;
 use crate::{CallGuard, IdempotencyKey};
 
@@ -95,7 +94,7 @@ pub struct Owner([u8; 8]);
 /// One owner's allowance for one day.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub struct Budget {
-    owner: Owner,
+    pub(crate) owner: Owner,
     /// Days since 1970-01-01, in UTC.
     day: u32,
 }
@@ -308,18 +307,6 @@ impl Budget {
     pub(crate) fn get_period_ms(&self) -> Range<u64> {
         let start_ms = u64::from(self.day) * DAY_MS;
         start_ms..start_ms + DAY_MS
-    }
-
-    /// Its annotation tells the request from one of the preview.
-    pub(crate) fn create_guard_call(self) -> Call {
-        let annotation = encode(&Annotation::Owner(self.owner));
-        Call { key: Some(self.compute_guard_key()), annotation, ..Call::default() }
-    }
-
-    /// Every request that spends from the budget carries this key, so the ledger orders one only if
-    /// its writer has seen all earlier ones.
-    pub(crate) fn compute_guard_key(&self) -> KeyDigest {
-        compute_guard_key("budget guard", self)
     }
 }
 

@@ -9,11 +9,12 @@ use silverbrook_client::{
     Completion, GroupReceiver, MAX_REQUESTS_IN_FLIGHT, SavedOperations, get_unix_time_ms,
 };
 use silverbrook_types::limits::{KEY_WINDOW_MS, MAX_EXPIRY_MS, MAX_REQUEST_CALLS};
-use silverbrook_types::{KeyDigest, Lane, RequestId};
+use silverbrook_types::{Amount, Call, KeyDigest, Lane, RequestId};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, interval_at, sleep, sleep_until, timeout};
 
+use crate::budget::{BUDGET_GUARD_COUNT, BudgetGuard, GuardSlot, send_budget_groups};
 use crate::cache::LaneCursor;
 use crate::{Annotation, Budget, CallRecord, PendingCall, Resolution, Result, State, sum_amounts};
 
@@ -23,13 +24,8 @@ const MIN_SIGNING_INTERVAL: Duration = Duration::from_millis(1_500);
 const RECEIPT_GRACE_PERIOD: Duration = Duration::from_millis(200);
 /// A request is no longer sent this long after one of its calls has lost its permission.
 const PERMISSION_CHECK_INTERVAL: Duration = Duration::from_millis(500);
-/// Of the writers that wait for one budget, the nearest to the leader would always win. So a writer
-/// pauses for longer than another's round trip: after each request while it meets conflicts, and
-/// otherwise once per `MAX_TURN_DURATION`, because the winner cannot see a conflict.
-const TURN_PAUSE: Duration = Duration::from_millis(400);
-const MAX_TURN_DURATION: Duration = Duration::from_secs(4);
 
-type Queue = mpsc::UnboundedReceiver<PendingCall>;
+pub(crate) type Queue = mpsc::UnboundedReceiver<PendingCall>;
 
 /// Frees a group's part of the send window, and its keys if it is cancelled.
 struct GroupRelease<'a> {
@@ -63,9 +59,11 @@ pub(crate) async fn send_calls(state: Arc<State>, mut calls: Queue) -> Result<()
         let queue = queues.entry(class).or_insert_with(|| {
             let (queue, receiver) = mpsc::unbounded_channel();
             match budget {
-                Some(_) => {
-                    tasks.spawn(state.clone().run_task(send_budget_groups(state.clone(), receiver)))
-                }
+                Some(budget) => tasks.spawn(state.clone().run_task(send_budget_groups(
+                    state.clone(),
+                    budget,
+                    receiver,
+                ))),
                 None => tasks.spawn(send_groups(state.clone(), receiver)),
             };
             queue
@@ -79,12 +77,13 @@ pub(crate) async fn send_calls(state: Arc<State>, mut calls: Queue) -> Result<()
 pub(crate) async fn send_group(
     state: &State,
     calls: Vec<PendingCall>,
+    slot: Option<&GuardSlot>,
     request_ids: &mut Vec<RequestId>,
 ) -> Result<()> {
     let _release = GroupRelease { state, calls: &calls };
     let mut unresolved = calls.clone();
     while !unresolved.is_empty() {
-        send_request(state, &unresolved, request_ids).await?;
+        send_request(state, &unresolved, slot, request_ids).await?;
         unresolved.retain(|call| !call.is_resolved());
     }
     Ok(())
@@ -99,37 +98,21 @@ async fn send_groups(state: Arc<State>, queue: Queue) {
             requests.join_next().await;
         }
         let Some(calls) = groups.receive_group(requests.len()).await else { return };
-        let sending = store_and_send_group(state.clone(), calls);
+        let sending = store_and_send_group(state.clone(), calls, None);
         requests.spawn(state.clone().run_task(async { sending.await.map(drop) }));
-    }
-}
-
-/// Sends one request at a time, because a second one would conflict on the budget's guard key.
-async fn send_budget_groups(state: Arc<State>, queue: Queue) -> Result<()> {
-    let mut groups = GroupReceiver::new(queue, &state.client, None);
-    let (mut turn_start, mut contended_until) = (Instant::now(), Instant::now());
-    loop {
-        let idle_start = Instant::now();
-        if idle_start < contended_until || idle_start >= turn_start + MAX_TURN_DURATION {
-            sleep(TURN_PAUSE).await;
-        }
-        let Some(calls) = groups.receive_group(0).await else { return Ok(()) };
-        if idle_start.elapsed() >= TURN_PAUSE {
-            turn_start = Instant::now();
-        }
-        let min_request_count = calls.len().div_ceil(MAX_REQUEST_CALLS - 1);
-        if store_and_send_group(state.clone(), calls).await? > min_request_count {
-            contended_until = Instant::now() + MAX_TURN_DURATION;
-        }
     }
 }
 
 /// The write has no fsync, and sending does not wait for it: the ledger prevents a second payment,
 /// and the stored calls only improve look-ups after a restart. Returns the number of signed requests.
-async fn store_and_send_group(state: Arc<State>, calls: Vec<PendingCall>) -> Result<usize> {
+pub(crate) async fn store_and_send_group(
+    state: Arc<State>,
+    calls: Vec<PendingCall>,
+    slot: Option<&GuardSlot>,
+) -> Result<usize> {
     let (stored_calls, mut request_ids) = (calls.clone(), Vec::new());
     let write = state.run_blocking(move |state| state.store_calls(&stored_calls));
-    tokio::try_join!(write, send_group(&state, calls, &mut request_ids))?;
+    tokio::try_join!(write, send_group(&state, calls, slot, &mut request_ids))?;
     Ok(request_ids.len())
 }
 
@@ -137,6 +120,7 @@ async fn store_and_send_group(state: Arc<State>, calls: Vec<PendingCall>) -> Res
 async fn send_request(
     state: &State,
     calls: &[PendingCall],
+    slot: Option<&GuardSlot>,
     request_ids: &mut Vec<RequestId>,
 ) -> Result<()> {
     // A request with an expiry from a wrong clock could be ordered long after its caller gave up.
@@ -145,7 +129,9 @@ async fn send_request(
     let view = views.wait_for(|view| view.is_caught_up).await.map(|view| *view);
     let checked = view.expect("`state` holds the sender").cursor;
     // A call that is still unresolved after `checked` was read has an unused key at that height.
-    let (unresolved, calls) = (calls, &select_calls(state, calls, checked, request_ids).await?);
+    let (unresolved, budget) = (calls, calls.first().and_then(get_budget));
+    let spent = state.read_spent_amount(budget)?;
+    let calls = &select_calls(state, calls, (checked, spent), request_ids).await?;
     // This expiry may have passed. The request then makes an idle ledger certify a later time.
     let Some(expiry_ms) = calls.iter().map(|call| call.accepted().expiry_ms).min() else {
         if unresolved
@@ -157,9 +143,12 @@ async fn send_request(
         return Ok(());
     };
     state.wait_for_recent_check().await;
-    let budget = get_budget(&calls[0]);
-    let guard = budget.map(Budget::create_guard_call);
-    let contents = calls.iter().flat_map(|call| call.submission().create_calls()).chain(guard);
+    let guard = budget.map(|budget| state.select_budget_guard((budget, spent), calls, slot));
+    let guard_calls = guard.as_ref().map(BudgetGuard::create_calls).unwrap_or_default();
+    let contents = calls
+        .iter()
+        .flat_map(|call| call.submission().create_calls())
+        .chain(guard_calls.iter().cloned());
     let signed = state.signer.sign_successor(
         request_ids.last().copied(),
         contents,
@@ -196,12 +185,17 @@ async fn send_request(
     });
     tokio::select! {
         () = &mut sending => return Ok(()),
-        result = wait_until_obsolete(state, calls, checked, expiry_ms) => result?,
+        result = wait_until_obsolete(state, calls, &guard_calls, checked, expiry_ms) => result?,
         Some(()) = row_conflict => {}
         () = timeline_change => {}
     }
     if calls.iter().all(PendingCall::is_resolved) {
         _ = timeout(RECEIPT_GRACE_PERIOD, sending).await;
+    } else if let Some(guard) = guard
+        && is_any_key_used(state, guard_calls.iter().filter_map(|call| call.key), checked)?
+        && !calls.iter().any(PendingCall::is_resolved)
+    {
+        state.handle_guard_conflict(guard, calls).await?;
     }
     Ok(())
 }
@@ -213,14 +207,13 @@ async fn send_request(
 async fn select_calls(
     state: &State,
     calls: &[PendingCall],
-    checked: LaneCursor,
+    (checked, spent): (LaneCursor, Amount),
     request_ids: &[RequestId],
 ) -> Result<Vec<PendingCall>> {
     let row_conflicts = find_row_conflicts(state, calls, checked).await;
-    let budget = calls.first().and_then(get_budget);
-    let spent = state.read_spent_amount(budget)?;
+    let guard_count = calls.first().and_then(get_budget).map_or(0, |_| BUDGET_GUARD_COUNT);
     // Each key takes one call of the request. Two spellings of one key cannot share it.
-    let mut keys: HashSet<_> = budget.iter().map(Budget::compute_guard_key).collect();
+    let mut keys = HashSet::new();
     let (mut selected, mut resolutions, mut planned) = (Vec::new(), Vec::new(), spent.0);
     let max_expiry_ms = state.client.get_timestamp_ms().max(checked.timestamp_ms) + MAX_EXPIRY_MS;
     for (call, has_row_conflict) in
@@ -251,7 +244,7 @@ async fn select_calls(
         } else if has_row_conflict.is_some()
             && !state.needs_later_time(call.accepted(), checked)
             && submission.limit.is_none_or(|(_, limit)| total <= limit.0)
-            && keys.len() + call_keys.clone().count() <= MAX_REQUEST_CALLS
+            && guard_count + keys.len() + call_keys.clone().count() <= MAX_REQUEST_CALLS
             && call_keys.clone().all(|key| !keys.contains(&key))
         {
             keys.extend(call_keys);
@@ -328,26 +321,23 @@ async fn resolve_unsent_calls(
 async fn wait_until_obsolete(
     state: &State,
     calls: &[PendingCall],
+    guard_calls: &[Call],
     checked: LaneCursor,
     expiry_ms: u64,
 ) -> Result<()> {
     let replace_at = Instant::now() + MIN_SIGNING_INTERVAL;
-    let guard_key = get_budget(&calls[0]).map(|budget| budget.compute_guard_key());
+    let guard_keys = guard_calls.iter().filter_map(|call| call.key);
     // The follower resolves no call for these keys.
     let aliases = calls.iter().filter_map(|call| call.submission().extension.alias);
     let call_guards =
         calls.iter().flat_map(|call| call.submission().extension.guard.iterate_keys());
-    let other_keys: Vec<_> = aliases.chain(call_guards).chain(guard_key).collect();
+    let other_keys: Vec<_> = aliases.chain(call_guards).chain(guard_keys).collect();
     let mut permission_checks =
         interval_at(Instant::now() + PERMISSION_CHECK_INTERVAL, PERMISSION_CHECK_INTERVAL);
     let mut views = state.view.subscribe();
     loop {
         let cursor = views.borrow_and_update().cursor;
-        let mut has_conflict = false;
-        for &key in &other_keys {
-            let height = state.cache.read_record(key)?.map(|record| record.height);
-            has_conflict |= Some(checked.height) < height && height <= Some(cursor.height);
-        }
+        let mut has_conflict = is_any_key_used(state, other_keys.iter().copied(), checked)?;
         for call in calls {
             let refusal = state.find_refusal_above(call.submission(), checked.height)?;
             has_conflict |= refusal.is_some_and(|refusal| refusal.height <= cursor.height);
@@ -369,6 +359,22 @@ async fn wait_until_obsolete(
             }
         }
     }
+}
+
+/// Whether the published view has a use of one of `keys` above `checked`.
+fn is_any_key_used(
+    state: &State,
+    keys: impl Iterator<Item = KeyDigest>,
+    checked: LaneCursor,
+) -> Result<bool> {
+    let view_height = state.view.borrow().cursor.height;
+    for key in keys {
+        let height = state.cache.read_record(key)?.map(|record| record.height);
+        if Some(checked.height) < height && height <= Some(view_height) {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }
 
 fn resolve_from_receipt(calls: &[PendingCall], saved: &SavedOperations) {

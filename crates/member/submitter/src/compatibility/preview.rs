@@ -39,7 +39,7 @@ pub(crate) fn find_cached_namespace_height(
 fn is_from_later_release(request: &KeyedRequest) -> bool {
     let last_key = request.calls.last().map(|call| call.key);
     request.calls.iter().any(|call| match Annotation::decode(&call.annotation) {
-        Some(Annotation::Spending(budget, _)) => last_key != Some(budget.compute_guard_key()),
+        Some(Annotation::Spending(budget, _)) => last_key != Some(budget.compute_guard_key(0)),
         annotation => annotation.is_some(),
     })
 }

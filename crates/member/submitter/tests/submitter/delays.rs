@@ -33,11 +33,13 @@ async fn wait_until(mut is_done: impl FnMut() -> bool) {
 }
 
 #[tokio::test]
-async fn writer_with_a_standing_queue_leaves_others_a_turn_at_the_budget() {
+async fn writer_with_a_standing_queue_of_large_calls_leaves_others_a_turn_at_the_budget() {
     let (submitter, ledger, _directory) = start_submitter(|| ()).await;
     let mut keys = (0_u32..).map(|index| index.to_string().parse().unwrap());
     wait_until(|| {
-        let call = Call { operations: vec![create_transfer(1, false)], ..Call::default() };
+        // It exceeds the share of a concurrent request, and is rejected, so it spends nothing.
+        let operations = vec![create_transfer(u64::MAX / 500, false)];
+        let call = Call { operations, ..Call::default() };
         let submission = Submission::new(&keys.next().unwrap(), call);
         let limited = submission.with_owner(Owner::from_name("desk"), Some(Amount(u64::MAX)));
         submitter.submit_call(limited).unwrap();
