@@ -27,7 +27,7 @@ arrives. A timeout that a user gives for a whole command does not, because a fau
 
 The gateway was then ready after 11 s and 3.5 MB. With a single URL, and so without hedges, it had taken 9 s and 2.5 MB.
 
-## A slow uplink: open
+## A slow uplink
 
 `submit` of 40,000 rows at 2 Mbit/s signs all requests at once, and those that wait for the link expire.
 
@@ -38,3 +38,20 @@ The gateway was then ready after 11 s and 3.5 MB. With a single URL, and so with
 
 The second was not kept: it adds a queue to every large submission, and the file still failed. The whole file needs 11.7 MB, so hedged copies probably took over half of
 the link. A fix also needs a send window that starts small and follows the upload, and a hedge delay that includes a request's time on the link.
+
+The fix has three parts, which were measured only together. Long bodies upload in turn. The first hedge waits while the upload progresses. A sender signs its
+next request only when under 256 kB wait for the link, so nothing ages in a queue. With longer references, and `tc` at 2 Mbit/s:
+
+| Build | Rows paid | Sent |
+| --- | --- | --- |
+| Before | 6,274 in 71 s | 17.6 MB |
+| After | 40,000 in 39 s | 9.2 MB, which takes 37 s |
+
+- A window that starts small and grows with receipts was rejected: on a fast link each doubling would cost a burst one finality delay.
+- Wrong guess: that a body's progress shows in how often HTTP/2 polls it. Each stream buffers its own 32 kB, so 64 requests of 30 kB all looked sent. A chunk now reports when it is dropped, which is after the socket has taken it.
+- A validator that reads slowly looks like a slow link. The probe hedge tells them apart, as the hedge of a download does. It runs every 15 s on such a link instead of every 2 s.
+
+## Other downloads
+
+Only pages of keys paused their timeout. The table of 2 million accounts has 20 MB, which takes 80 s at 2 Mbit/s, against a timeout of 60 s. Now every call's timeout pauses while its response arrives
+at 256 kbit/s: for up to 70 s, or as long as the largest possible table takes. So a faulty validator can extend a user's timeout by that much, but only while every hedge is as slow.

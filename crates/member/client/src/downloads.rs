@@ -7,10 +7,14 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
+use tokio::time::{Instant, timeout_at};
+
 /// The time between two calls of [`compare_downloads`].
 pub(crate) const COMPARISON_INTERVAL: Duration = Duration::from_millis(500);
 /// 256 kbit/s. A slower response counts as no progress.
 const MIN_BYTES_PER_INTERVAL: u64 = 16_000;
+/// How long a timeout pauses at most while a response arrives: enough for 2 MiB at 256 kbit/s.
+pub(crate) const MAX_DOWNLOAD_TIME: Duration = Duration::from_secs(70);
 /// A validator can slow a download by up to this factor without being overtaken.
 const MIN_SPEEDUP: u64 = 2;
 
@@ -36,6 +40,27 @@ impl Download {
     ) -> impl Future<Output = F::Output> + use<F> {
         RECEIVED_BYTES.scope(self.received_bytes.clone(), attempt)
     }
+}
+
+/// The time that `byte_count` bytes take at the least rate that counts as progress.
+pub(crate) fn compute_download_time(byte_count: usize) -> Duration {
+    COMPARISON_INTERVAL.mul_f64(byte_count as f64 / MIN_BYTES_PER_INTERVAL as f64)
+}
+
+/// Like Tokio's `timeout`, but `duration` pauses while `call` receives a long response.
+pub(crate) async fn run_with_timeout<F: Future>(duration: Duration, call: F) -> Option<F::Output> {
+    let (mut download, start) = (Download::default(), Instant::now());
+    let (mut call, mut pause) = (std::pin::pin!(download.observe_attempt(call)), Duration::ZERO);
+    while let Some(remaining) = (duration + pause).checked_sub(start.elapsed()) {
+        let compare_at = Instant::now() + remaining.min(COMPARISON_INTERVAL);
+        if let Ok(output) = timeout_at(compare_at, &mut call).await {
+            return Some(output);
+        }
+        if compare_downloads(std::iter::once(&mut download)) {
+            pause = MAX_DOWNLOAD_TIME.min(pause + COMPARISON_INTERVAL);
+        }
+    }
+    None
 }
 
 /// Adds to the download of the current attempt, if there is one.
@@ -65,8 +90,10 @@ pub(crate) fn compare_downloads<'a>(downloads: impl Iterator<Item = &'a mut Down
 #[cfg(test)]
 mod tests {
     use futures_util::FutureExt;
+    use silverbrook_mock_ledger::{Behaviour, start_ledger};
 
     use super::*;
+    use crate::failover::Schedule;
 
     /// Each interval has the kilobytes of two attempts. Returns the last result, and which are redundant.
     fn compare_intervals(intervals: &[[usize; 2]]) -> (bool, [bool; 2]) {
@@ -93,6 +120,31 @@ mod tests {
         for kilobytes in [0, 1, 50] {
             let intervals = [[9000, 0], [kilobytes, 100], [kilobytes, 100]];
             assert_eq!(compare_intervals(&intervals), (true, [false, false]));
+        }
+    }
+
+    /// Receives `kilobytes` every 100 ms, for 2.5 s.
+    async fn receive_response(kilobytes: usize) {
+        for _ in 0..25 {
+            record_received(kilobytes * 1000);
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+    }
+
+    #[tokio::test]
+    async fn timeout_pauses_for_a_download_and_not_for_a_trickle() {
+        let (ledger, ..) = start_ledger([Behaviour::Honest; 4]).await;
+        let client = crate::Client::new(ledger.genesis.clone(), &vec![String::new(); 4]).unwrap();
+        let client = client.pin_validator(Default::default()).unwrap();
+        let timeout = Duration::from_millis(1500);
+        for (kilobytes, is_received) in [(25, true), (1, false)] {
+            let call = move |_, _| receive_response(kilobytes).map(|()| Ok(Some(())));
+            let (schedule, last_error) = (Schedule::new(timeout, 10 * timeout), Default::default());
+            let (single, with_failover) = tokio::join!(
+                run_with_timeout(timeout, receive_response(kilobytes)),
+                client.call_with_failover(schedule, &last_error, call)
+            );
+            assert_eq!((single.is_some(), with_failover.is_ok()), (is_received, is_received));
         }
     }
 

@@ -17,8 +17,9 @@ use silverbrook_types::ValidatorIndex;
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
 use crate::backlog::BacklogEntry;
-use crate::downloads::{COMPARISON_INTERVAL, Download, compare_downloads};
+use crate::downloads::{COMPARISON_INTERVAL, Download, MAX_DOWNLOAD_TIME, compare_downloads};
 use crate::routing::Fault;
+use crate::transport::UploadProgress;
 use crate::{CallError, Client, ClientError};
 
 const MAX_CONCURRENT_ATTEMPTS: usize = FAN_OUT + 1;
@@ -45,7 +46,9 @@ pub(crate) struct Schedule<'a> {
     pub(crate) skip_delay: Option<Duration>,
     /// For a submission: the first hedge and the move of the route wait while this entry is queued.
     pub(crate) backlog_entry: Option<&'a BacklogEntry>,
-    /// The first hedge does not wait for `backlog_entry`.
+    /// For a submission: they also wait while this upload makes progress.
+    pub(crate) first_upload: Option<&'a UploadProgress>,
+    /// The first hedge waits neither for `backlog_entry`, nor for `first_upload` once it has its turn.
     pub(crate) is_probe: bool,
     /// For a submission. It starts with the first hedge.
     pub(crate) omission_detector: Option<OmissionDetector>,
@@ -103,11 +106,12 @@ impl Schedule<'_> {
     pub(crate) fn new(timeout: Duration, hedge_delay: Duration) -> Self {
         Self {
             timeout,
-            max_download_time: Duration::ZERO,
+            max_download_time: MAX_DOWNLOAD_TIME,
             first_hedge_delay: hedge_delay,
             slow_threshold: hedge_delay,
             skip_delay: None,
             backlog_entry: None,
+            first_upload: None,
             is_probe: false,
             omission_detector: None,
         }
@@ -191,6 +195,20 @@ impl Client {
                 skip_at = skip_at.map(|instant| instant + pause);
                 if hedge_count == 0 && !schedule.is_probe && !has_route_moved(&attempts) {
                     launch_at = launch_at.max(timed_from + schedule.slow_threshold);
+                }
+            }
+            if let Some(upload) = schedule.first_upload.filter(|_| hedge_count == 0)
+                && let Some(active_until) = upload.get_active_until().filter(|&it| it > timed_from)
+                && Instant::now() >= launch_at
+                && !attempts.0.is_empty()
+            {
+                skip_at = skip_at.map(|instant| instant + (active_until - timed_from));
+                timed_from = active_until;
+                if (!schedule.is_probe || upload.is_waiting())
+                    && substitute.is_none()
+                    && !has_route_moved(&attempts)
+                {
+                    launch_at = timed_from + schedule.first_hedge_delay;
                 }
             }
             if Instant::now() >= launch_at && !attempts.0.is_empty() && substitute.is_none() {

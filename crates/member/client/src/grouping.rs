@@ -45,8 +45,11 @@ impl<T: AsRef<[Operation]>> GroupReceiver<T> {
     }
 
     /// Returns entries that fit into one request, in queue order, or `None` once the queue is
-    /// closed. Cancelling it drops the entries collected so far.
+    /// closed. Waits for a busy link first. Cancelling it drops the entries collected so far.
     pub async fn receive_group(&mut self, in_flight_count: usize) -> Option<Vec<T>> {
+        // The task of the previous group must first queue its request.
+        tokio::task::yield_now().await;
+        self.client.wait_for_uplink().await;
         let first = match self.overflow.take() {
             Some(entry) => entry,
             None => self.queue.recv().await?,

@@ -15,8 +15,6 @@ use crate::history::append_query;
 use crate::{Client, ClientError, ProofError};
 
 const READ_TIMEOUT: Duration = Duration::from_secs(10);
-/// Enough for a page of 2 MiB at 256 kbit/s.
-const MAX_DOWNLOAD_TIME: Duration = Duration::from_secs(70);
 /// A validator that ends a page early with fewer entries is not asked first again.
 const MIN_ENTRIES_PER_PAGE: usize = 1_000;
 
@@ -122,10 +120,7 @@ impl LaneReader {
             }
         };
         let last_error = LastError::default();
-        let create_schedule = |hedge_delay| Schedule {
-            max_download_time: MAX_DOWNLOAD_TIME,
-            ..Schedule::new(self.timeout, hedge_delay)
-        };
+        let create_schedule = |hedge_delay| Schedule::new(self.timeout, hedge_delay);
         let schedule = create_schedule(wait + MIN_HEDGE_DELAY);
         let verified =
             self.client.call_with_failover(schedule, &last_error, create_call(query)).await?;

@@ -6,6 +6,7 @@ use std::time::Duration;
 use silverbrook_api::{MAX_PAYMENT_QUERIES, PaymentMatches, PaymentSearch, paths};
 use silverbrook_types::{Height, MemberIndex, ValidatorIndex, encode};
 
+use crate::downloads::run_with_timeout;
 use crate::{CallError, Client, ClientError, ProofError};
 
 /// Enough if every query has all its matches.
@@ -28,10 +29,9 @@ impl Client {
             let body = encode(&PaymentSearch { after, min_height, queries: queries.to_vec() });
             let call =
                 self.get_endpoint(validator).post_read(&path, body.into(), MAX_RESPONSE_BYTES);
-            let result = tokio::time::timeout(timeout, call).await;
-            let found: PaymentMatches = result
-                .map_err(|_| ClientError::Timeout { timeout, last_error: None })?
-                .map_err(fail)?;
+            let result = run_with_timeout(timeout, call).await;
+            let found: PaymentMatches =
+                result.ok_or(ClientError::Timeout { timeout, last_error: None })?.map_err(fail)?;
             if found.height < min_height {
                 return Err(fail(
                     ProofError::Stale { actual: found.height, minimum: min_height }.into(),

@@ -15,6 +15,7 @@ use silverbrook_types::{
 };
 
 use crate::certificates::SharedCertificate;
+use crate::downloads::compute_download_time;
 use crate::failover::{LastError, Schedule};
 use crate::transport::MAX_SMALL_BODY_BYTES;
 use crate::{CallError, Client, ClientError, ProofError};
@@ -22,10 +23,6 @@ use crate::{CallError, Client, ClientError, ProofError};
 /// A correct validator needs seconds to send millions of accounts, and the client to hash them.
 const TABLE_HEDGE_DELAY: Duration = Duration::from_secs(15);
 
-/// For a read of all accounts. One validator that never answers must not use up `timeout`.
-pub(crate) fn create_table_schedule(timeout: Duration) -> Schedule<'static> {
-    Schedule::new(timeout, TABLE_HEDGE_DELAY.min(timeout / 4))
-}
 const ENCODED_ACCOUNT_BYTES: usize = 10;
 
 /// An account's content, or its absence, in a certified state.
@@ -100,7 +97,8 @@ impl Client {
         min_height: Height,
         timeout: Duration,
     ) -> Result<VerifiedAccountTable, ClientError> {
-        let (get_max_bytes, schedule) = (Self::get_max_table_bytes, create_table_schedule(timeout));
+        let (get_max_bytes, schedule) =
+            (Self::get_max_table_bytes, self.create_table_schedule(timeout));
         self.read_certified(
             (paths::ACCOUNTS, None),
             min_height,
@@ -109,6 +107,14 @@ impl Client {
             verify_table,
         )
         .await
+    }
+
+    /// For a read of all accounts. One validator that never answers must not use up `timeout`.
+    pub(crate) fn create_table_schedule(&self, timeout: Duration) -> Schedule<'static> {
+        Schedule {
+            max_download_time: compute_download_time(self.get_max_table_bytes()),
+            ..Schedule::new(timeout, TABLE_HEDGE_DELAY.min(timeout / 4))
+        }
     }
 
     /// Each quota that genesis or a known seal has granted may be used up.

@@ -23,7 +23,6 @@ use crate::secondary::RouteSecondary;
 
 /// The time away from the own validator doubles if the route leaves again within this, and up to it.
 const MAX_FAILBACK_DELAY: Duration = Duration::from_secs(128);
-const PROBE_INTERVAL: Duration = Duration::from_secs(2);
 
 /// In increasing order of severity.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -271,10 +270,10 @@ impl Route {
         (failback.check_at, failback.returned_at) = (None, Some(Instant::now()));
     }
 
-    /// True at most once in each [`PROBE_INTERVAL`].
-    pub(crate) fn claim_probe(&self) -> bool {
+    /// True at most once in each `interval`.
+    pub(crate) fn claim_probe(&self, interval: Duration) -> bool {
         let mut last_probe = self.last_probe.lock();
-        let is_due = last_probe.elapsed() >= PROBE_INTERVAL;
+        let is_due = last_probe.elapsed() >= interval;
         if is_due {
             *last_probe = Instant::now();
         }

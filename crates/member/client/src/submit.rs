@@ -18,12 +18,17 @@ use tokio::time::{Instant, sleep};
 
 use crate::backlog::BacklogEntry;
 use crate::failover::{Failures, LastError, Schedule, add_jitter};
-use crate::transport::MAX_SMALL_BODY_BYTES;
+use crate::transport::{MAX_SMALL_BODY_BYTES, UploadProgress};
 use crate::{
     CallError, Client, ClientError, Completion, ProofError, SavedOperations, VerifiedReceipt,
     get_unix_time_ms,
 };
 
+const PROBE_INTERVAL: Duration = Duration::from_secs(2);
+/// On a slow link, the copy of a probe takes a large share of the bandwidth.
+const SLOW_LINK_PROBE_INTERVAL: Duration = Duration::from_secs(15);
+/// How often a sender that waits for the link checks whether the route has moved.
+const ROUTE_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 const RESOLUTION_RETRY_DELAY: Duration = Duration::from_secs(1);
 
 pub(crate) struct Submission {
@@ -31,6 +36,7 @@ pub(crate) struct Submission {
     pub(crate) digest: Digest,
     body: Bytes,
     was_sent: AtomicBool,
+    first_upload: UploadProgress,
 }
 
 /// One validator's verified response.
@@ -65,6 +71,7 @@ impl Client {
             body: encode(&request).into(),
             signed: request,
             was_sent: AtomicBool::new(false),
+            first_upload: UploadProgress::default(),
         });
         let (last_error, mut failures) = (LastError::default(), Failures::default());
         let completion = async {
@@ -77,6 +84,17 @@ impl Client {
             failures.check_not_pruned(self)?;
             Err(ClientError::Timeout { timeout, last_error: last_error.lock().clone() })
         })
+    }
+
+    /// Waits while earlier requests wait for the link to the first validator. Call it before signing a
+    /// request, so that the request does not expire in that queue.
+    pub async fn wait_for_uplink(&self) {
+        while let Some(validator) = self.route.select_validator(&self.shared.suspensions, |_| false)
+            && let uplink = self.get_endpoint(validator).uplink()
+            && !uplink.has_capacity()
+        {
+            _ = tokio::time::timeout(ROUTE_CHECK_INTERVAL, uplink.wait_for_capacity()).await;
+        }
     }
 
     /// Fetches the receipt of a request that is already saved, without submitting it.
@@ -117,7 +135,7 @@ impl Client {
                 Err(_) => std::future::pending().await,
             }
         };
-        let submission = submission.clone();
+        let (first_upload, submission) = (&submission.first_upload, submission.clone());
         let call = move |client: Client, validator| {
             let submission = submission.clone();
             async move {
@@ -136,7 +154,8 @@ impl Client {
                 Ok(response)
             }
         };
-        let schedule = self.plan_hedges(remaining + MIN_HEDGE_DELAY, &entry);
+        let mut schedule = self.plan_hedges(remaining + MIN_HEDGE_DELAY, &entry, first_validator);
+        schedule.first_upload = Some(first_upload);
         match self.race_with_failover(schedule, last_error, call, secondary_result).await {
             Ok(Response::Saved(receipt)) => {
                 self.route.secondary.enable_calls();
@@ -243,12 +262,12 @@ impl Client {
         validator: ValidatorIndex,
         submission: &Submission,
     ) -> Result<Option<Response>, CallError> {
-        let Submission { signed, digest, body, was_sent } = submission;
-        let is_retry = was_sent.swap(true, Ordering::Relaxed);
+        let Submission { signed, digest, body, was_sent, first_upload } = submission;
+        let first_upload = (!was_sent.swap(true, Ordering::Relaxed)).then_some(first_upload);
         let body =
             self.renew_signature(signed).map_or(body.clone(), |renewed| encode(&renewed).into());
         let response =
-            self.get_endpoint(validator).post_attempt(paths::REQUESTS, body, is_retry).await;
+            self.get_endpoint(validator).post_attempt(paths::REQUESTS, body, first_upload).await;
         if matches!(&response, Err(CallError::Refused(problem)) if problem.code == ErrorCode::WrongTimeline)
         {
             // The signer needs the restart for its next request.
@@ -294,8 +313,13 @@ impl Client {
     }
 
     /// An occasional probe hedges early, which exposes a validator that inflates the hedge delay by
-    /// withholding receipts.
-    fn plan_hedges<'a>(&self, timeout: Duration, entry: &'a BacklogEntry) -> Schedule<'a> {
+    /// withholding receipts, or that reads requests slowly.
+    fn plan_hedges<'a>(
+        &self,
+        timeout: Duration,
+        entry: &'a BacklogEntry,
+        first_validator: Option<ValidatorIndex>,
+    ) -> Schedule<'a> {
         let finality_delay = *self.shared.finality_delay.lock();
         let mut schedule = Schedule::new(timeout, finality_delay.get_hedge_delay());
         schedule.skip_delay = Some(finality_delay.get_skip_delay());
@@ -305,7 +329,14 @@ impl Client {
             finality_delay.get_hedge_delay(),
             entry.count_operations(),
         );
-        if self.route.claim_probe() {
+        let uplink = first_validator.map(|validator| self.get_endpoint(validator).uplink());
+        let progressed_at = uplink.and_then(|uplink| uplink.get_progressed_at());
+        let is_link_slow = progressed_at.is_some_and(|time| time.elapsed() < PROBE_INTERVAL);
+        if self.route.claim_probe(if is_link_slow {
+            SLOW_LINK_PROBE_INTERVAL
+        } else {
+            PROBE_INTERVAL
+        }) {
             (schedule.first_hedge_delay, schedule.is_probe) = (MIN_HEDGE_DELAY, true);
         }
         schedule

@@ -161,6 +161,10 @@ impl Ledger for ClientLedger {
         self.signer.sign_successor(previous_id, calls, lane, checked_height, expiry_ms)
     }
 
+    async fn wait_for_uplink(&self) {
+        self.client.wait_for_uplink().await;
+    }
+
     async fn send_request(
         &self,
         request: SignedRequest,

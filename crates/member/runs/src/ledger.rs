@@ -150,6 +150,9 @@ pub trait Ledger {
         expiry_ms: u64,
     ) -> Result<SignedRequest, ClientError>;
 
+    /// Waits while the requests that are being sent wait for the link.
+    async fn wait_for_uplink(&self) {}
+
     /// Sends `request` until it is saved or has expired.
     async fn send_request(
         &self,

@@ -321,6 +321,7 @@ impl<L: Ledger> RunPayment<'_, L> {
             // After a request without a receipt, later ones are not signed: they may depend on it.
             while matches!(end, Some(RunEnd::Finished))
                 && !due.is_empty()
+                && sender.poll_uplink().await
                 && let Some(guards) = free_guards.pop()
             {
                 let Some(expiry_ms) = select_expiry_ms(self.ledger, lifetime, deadline_ms) else {

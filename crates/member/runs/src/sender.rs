@@ -15,13 +15,15 @@ use silverbrook_types::limits::KEY_WINDOW_MS;
 use silverbrook_types::{
     Call, Height, KeyDigest, KeyedRequest, Lane, ROW_GUARD_ANNOTATION, RequestId, SignedRequest,
 };
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::ledger::{CheckedPage, read_checked_requests};
 use crate::{Ledger, LedgerTime, SavedCall};
 
 /// How long a validator holds a poll of the lane.
 const POLL_WAIT: Duration = Duration::from_secs(1);
+/// If the link is busy for longer, the next request is signed after the next result.
+const UPLINK_WAIT: Duration = Duration::from_millis(300);
 const RETRY_DELAY: Duration = Duration::from_millis(200);
 /// Sending ends this long before the deadline, so that its error is known by then.
 const SEND_MARGIN: Duration = Duration::from_millis(20);
@@ -90,6 +92,20 @@ impl<'a, L: Ledger, T> Sender<'a, L, T> {
         let signed = request.sign_and_send(self.ledger, self.lane, self.checked)?;
         self.pending.push(request);
         Ok(signed)
+    }
+
+    /// Sends the pending requests for a moment. Returns whether the link is free for another, which would
+    /// otherwise expire while it waits.
+    pub async fn poll_uplink(&mut self) -> bool {
+        if self.pending.is_empty() {
+            return true;
+        }
+        let send = join_all(self.pending.iter_mut().map(|request| &mut request.sending));
+        tokio::select! {
+            biased;
+            is_free = send.then(|_| std::future::pending()) => is_free,
+            result = timeout(UPLINK_WAIT, self.ledger.wait_for_uplink()) => result.is_ok(),
+        }
     }
 
     /// Returns the requests that have ended, and nothing only if none is pending.

@@ -8,10 +8,11 @@ use serde::de::DeserializeOwned;
 use silverbrook_api::{ErrorCode, FeedPage, FeedQuery, PageCursor, Problem, paths};
 use silverbrook_types::{Height, MemberIndex, ValidatorIndex};
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use super::HistoryReader;
 use super::tally::{Answer, Tally, is_pruned};
+use crate::downloads::run_with_timeout;
 use crate::failover::{LastError, add_jitter};
 use crate::{CallError, ClientError, ProofError};
 
@@ -105,8 +106,8 @@ impl HistoryReader {
         let is_suspended = |validator| client.shared.suspensions.get_fault(validator).is_some();
         let trusted_deadline = Instant::now() + TRUSTED_TIMEOUT;
         if let Some(validator) = trusted.filter(|&validator| !is_suspended(validator))
-            && let Ok(Ok(answer)) =
-                timeout(TRUSTED_TIMEOUT, self.read_answer(validator, path)).await
+            && let Some(Ok(answer)) =
+                run_with_timeout(TRUSTED_TIMEOUT, self.read_answer(validator, path)).await
             && !is_pruned(&answer)
         {
             return Ok(Agreement::Reached(answer));

@@ -7,7 +7,7 @@ use silverbrook_types::{AccountId, FinalityCertificate, Height};
 
 use super::{HistoryReader, LedgerPoint, Period, append_query};
 use crate::failover::{LastError, Schedule};
-use crate::read::{create_table_schedule, verify_table};
+use crate::read::verify_table;
 use crate::transport::MAX_SMALL_BODY_BYTES;
 use crate::{Client, ClientError, ProofError, VerifiedAccountTable, get_unix_time_ms};
 
@@ -103,7 +103,7 @@ impl HistoryReader {
             }
             Ok(Some(verify_table(value, client.verify_certificate(certificate).await?).await?))
         };
-        let schedule = create_table_schedule(self.timeout);
+        let schedule = self.client.create_table_schedule(self.timeout);
         self.client.call_with_failover(schedule, &LastError::default(), call).await
     }
 

@@ -3,6 +3,8 @@
 mod activity;
 mod credentials;
 mod pool;
+mod proxy;
+mod uplink;
 mod url;
 
 use std::error::Error;
@@ -13,7 +15,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use ::url::Url;
 use borsh::BorshDeserialize;
 use bytes::Bytes;
-use http_body_util::{BodyExt, Full};
+use http_body_util::BodyExt;
 use hyper::Request;
 use hyper::header::{AUTHORIZATION, CONTENT_TYPE};
 use hyper::http::request::Builder;
@@ -29,6 +31,8 @@ use tokio::time::Instant;
 
 use self::credentials::Credentials;
 use self::pool::ConnectionPool;
+use self::uplink::RequestBody;
+pub(crate) use self::uplink::{Uplink, UploadProgress};
 use self::url::upgrade_url;
 pub use self::url::{is_proxy_url, parse_api_url};
 use crate::confirmation::AddressKind;
@@ -56,6 +60,7 @@ struct EndpointState {
     pool: Mutex<Option<(ExpectedServer, Arc<ConnectionPool>)>>,
     last_received_at: Mutex<Instant>,
     reconnection_count: AtomicU64,
+    uplink: Arc<Uplink>,
 }
 
 /// Each is `None` if the client has no such URL for the validator.
@@ -128,6 +133,7 @@ impl Endpoint {
             pool: Mutex::default(),
             last_received_at: Mutex::new(Instant::now()),
             reconnection_count: AtomicU64::new(0),
+            uplink: Arc::default(),
         }))
     }
 
@@ -190,7 +196,12 @@ impl Endpoint {
 
     /// `path` may include a query.
     pub async fn get_bytes(&self, path: &str, max_bytes: usize) -> Result<Vec<u8>, CallError> {
-        self.send_call(Request::get(format!("{}{path}", self.url())), Bytes::new(), max_bytes).await
+        self.send_call(
+            Request::get(format!("{}{path}", self.url())),
+            (Bytes::new(), None),
+            max_bytes,
+        )
+        .await
     }
 
     pub async fn get_json<T: DeserializeOwned>(&self, path: &str) -> Result<T, CallError> {
@@ -211,11 +222,11 @@ impl Endpoint {
         path: &str,
         body: Bytes,
     ) -> Result<T, CallError> {
-        self.post_attempt(path, body, false).await
+        Ok(decode_borsh(&self.post_bytes(path, body).await?)?)
     }
 
     pub async fn post_bytes(&self, path: &str, body: Bytes) -> Result<Vec<u8>, CallError> {
-        self.send_call(self.create_post(path), body, MAX_SMALL_BODY_BYTES).await
+        self.send_call(self.create_post(path), (body, None), MAX_SMALL_BODY_BYTES).await
     }
 
     /// For a read whose query is too large for a URL.
@@ -225,28 +236,37 @@ impl Endpoint {
         body: Bytes,
         max_bytes: usize,
     ) -> Result<T, CallError> {
-        Ok(decode_borsh(&self.send_call(self.create_post(path), body, max_bytes).await?)?)
+        Ok(decode_borsh(&self.send_call(self.create_post(path), (body, None), max_bytes).await?)?)
     }
 
     fn create_post(&self, path: &str) -> Builder {
         Request::post(format!("{}{path}", self.url())).header(CONTENT_TYPE, BORSH_CONTENT_TYPE)
     }
 
-    /// `is_retry` says that `body` has been sent before, to any validator.
+    /// `first_upload` is `None` if `body` has been sent before, to any validator.
     pub(crate) async fn post_attempt<T: BorshDeserialize>(
         &self,
         path: &str,
         body: Bytes,
-        is_retry: bool,
+        first_upload: Option<&UploadProgress>,
     ) -> Result<T, CallError> {
         let call = self.create_post(path);
-        let call = if is_retry { call.header(silverbrook_api::RETRY_HEADER, "1") } else { call };
-        Ok(decode_borsh(&self.send_call(call, body, MAX_SMALL_BODY_BYTES).await?)?)
+        let call = match first_upload {
+            Some(_) => call,
+            None => call.header(silverbrook_api::RETRY_HEADER, "1"),
+        };
+        Ok(decode_borsh(&self.send_call(call, (body, first_upload), MAX_SMALL_BODY_BYTES).await?)?)
     }
 
-    /// When the last part of any response arrived, or else when the endpoint was created.
+    pub(crate) fn uplink(&self) -> &Uplink {
+        &self.0.uplink
+    }
+
+    /// When the last part of any response arrived or a slow upload progressed, or else when the endpoint
+    /// was created.
     pub(crate) fn get_last_received_at(&self) -> Instant {
-        *self.0.last_received_at.lock()
+        let received_at = *self.0.last_received_at.lock();
+        self.0.uplink.get_progressed_at().map_or(received_at, |time| time.max(received_at))
     }
 
     /// Grows with each call that fails because a new connection has replaced its dead one.
@@ -257,9 +277,10 @@ impl Endpoint {
     async fn send_call(
         &self,
         mut call: Builder,
-        body: Bytes,
+        (body, progress): (Bytes, Option<&UploadProgress>),
         max_bytes: usize,
     ) -> Result<Vec<u8>, CallError> {
+        let (body, _upload_guard) = self.0.uplink.create_body(body, progress).await;
         let mut identity_key = None;
         if let Some((validator, credentials)) = &self.0.identity {
             let audience = credentials.directory.get_audience(*validator).ok_or_else(|| {
@@ -275,7 +296,7 @@ impl Endpoint {
                 call = call.header(AUTHORIZATION, header);
             }
         }
-        let request = call.body(body.into()).map_err(|error| self.convert_error(&error))?;
+        let request = call.body(body).map_err(|error| self.convert_error(&error))?;
         let pool = self.get_pool(identity_key);
         tokio::select! {
             biased;
@@ -290,7 +311,7 @@ impl Endpoint {
     async fn exchange_messages(
         &self,
         pool: &ConnectionPool,
-        request: Request<Full<Bytes>>,
+        request: Request<RequestBody>,
         max_bytes: usize,
     ) -> Result<Vec<u8>, CallError> {
         let response = pool.send_request(request).await;

@@ -9,13 +9,12 @@ use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
-use bytes::Bytes;
 use futures_util::future::{BoxFuture, FutureExt};
-use http_body_util::Full;
 use hyper::body::Incoming;
 use hyper::{Request, Response, Uri};
 use hyper_rustls::MaybeHttpsStream;
 use hyper_util::client::legacy::{self, Client};
+use hyper_util::client::proxy::matcher::Matcher;
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use parking_lot::Mutex;
 use silverbrook_access::{ExpectedServer, create_client_config};
@@ -28,6 +27,8 @@ use tokio_rustls::rustls::pki_types::ServerName;
 use tower_service::Service;
 
 use super::activity::MonitoredSocket;
+use super::proxy::{ENVIRONMENT_PROXIES, ForwardProxy};
+use super::uplink::{CHUNK_BYTES, RequestBody};
 
 type BoxError = Box<dyn Error + Send + Sync>;
 
@@ -45,7 +46,7 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 /// HTTP/1.1, with a connection for each concurrent call: a proxy limits the streams of an HTTP/2
 /// connection, typically to 100, and waiting reads would then queue payments behind them.
 pub(super) struct ConnectionPool {
-    client: Client<Connector, Full<Bytes>>,
+    client: Client<Connector, RequestBody>,
     connector: Connector,
     /// When the last probe ended. Locked during one.
     probed_at: tokio::sync::Mutex<Instant>,
@@ -56,18 +57,24 @@ pub(super) struct ConnectionPool {
 struct Connector {
     expected_server: ExpectedServer,
     is_http2: bool,
+    proxies: Arc<Matcher>,
     last_active_at: Arc<Mutex<Instant>>,
 }
 
 impl ConnectionPool {
     pub fn new(expected_server: ExpectedServer) -> Self {
+        Self::with_proxies(expected_server, ENVIRONMENT_PROXIES.clone())
+    }
+
+    fn with_proxies(expected_server: ExpectedServer, proxies: Arc<Matcher>) -> Self {
         let is_http2 = matches!(expected_server, ExpectedServer::Validator(_));
         let last_active_at = Arc::new(Mutex::new(Instant::now()));
-        let connector = Connector { expected_server, is_http2, last_active_at };
+        let connector = Connector { expected_server, is_http2, proxies, last_active_at };
         let client = Client::builder(TokioExecutor::new())
             .timer(TokioTimer::new())
             .pool_timer(TokioTimer::new())
             .pool_idle_timeout(IDLE_TIMEOUT)
+            .http1_max_buf_size(4 * CHUNK_BYTES)
             .http2_only(is_http2)
             .http2_keep_alive_interval(PING_INTERVAL)
             .http2_keep_alive_timeout(PING_TIMEOUT)
@@ -77,7 +84,7 @@ impl ConnectionPool {
 
     pub async fn send_request(
         &self,
-        request: Request<Full<Bytes>>,
+        request: Request<RequestBody>,
     ) -> Result<Response<Incoming>, legacy::Error> {
         self.client.request(request).await
     }
@@ -119,7 +126,7 @@ impl ConnectionPool {
 
     /// Any response counts.
     async fn check_health(&self, url: String) -> bool {
-        let Ok(request) = Request::get(url + paths::HEALTH).body(Full::default()) else {
+        let Ok(request) = Request::get(url + paths::HEALTH).body(RequestBody::default()) else {
             return false;
         };
         matches!(timeout(HANDSHAKE_TIMEOUT, self.send_request(request)).await, Ok(Ok(_)))
@@ -138,7 +145,12 @@ impl Connector {
         config.alpn_protocols.push(if self.is_http2 { "h2" } else { "http/1.1" }.into());
         let tls = &TlsConnector::from(Arc::new(config));
         let last_active_at = &self.last_active_at;
-        let perform_handshake = |socket| async move {
+        let (proxy, uri) = (&ForwardProxy::find(&self.proxies, &uri), &uri);
+        let perform_handshake = |mut socket| async move {
+            if let Some(proxy) = proxy {
+                socket =
+                    timeout(HANDSHAKE_TIMEOUT, proxy.open_tunnel(socket, uri.clone())).await??;
+            }
             let socket = TokioIo::new(MonitoredSocket::new(socket, last_active_at.clone())?);
             if !is_tls {
                 return Ok(MaybeHttpsStream::Http(socket));
@@ -147,7 +159,11 @@ impl Connector {
             let handshake = tls.connect(name.map_err(io::Error::other)?, TokioIo::new(socket));
             Ok(timeout(HANDSHAKE_TIMEOUT, handshake).await??.into())
         };
-        Ok(connect_to_host(&format!("{host}:{port}"), perform_handshake).await?)
+        Ok(match proxy {
+            None => connect_to_host(&format!("{host}:{port}"), perform_handshake).await?,
+            Some(proxy) => (connect_to_host(&proxy.get_address()?, perform_handshake).await)
+                .map_err(|error| proxy.describe_error(error))?,
+        })
     }
 }
 
@@ -169,7 +185,7 @@ impl Service<Uri> for Connector {
 mod tests {
     use silverbrook_access::ApiCertificate;
     use silverbrook_types::ValidatorKeys;
-    use tokio::io::{AsyncBufReadExt, AsyncWriteExt};
+    use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
     use tokio::net::TcpListener;
     use tokio_rustls::TlsAcceptor;
     use tokio_rustls::rustls::ServerConfig;
@@ -177,15 +193,52 @@ mod tests {
     use super::*;
     use crate::Endpoint;
 
-    #[tokio::test]
-    async fn tls_server_without_http2_is_called_over_http1() {
+    fn create_acceptor() -> TlsAcceptor {
         let certificate = ApiCertificate::new(&ValidatorKeys::from_seed(&[1; 32]), vec![]).unwrap();
         let config = ServerConfig::builder_with_provider(
             create_client_config(ExpectedServer::Any).crypto_provider().clone(),
         );
         let config = config.with_safe_default_protocol_versions().unwrap().with_no_client_auth();
         let config = config.with_single_cert(vec![certificate.der], certificate.private_key);
-        let acceptor = TlsAcceptor::from(Arc::new(config.unwrap()));
+        TlsAcceptor::from(Arc::new(config.unwrap()))
+    }
+
+    #[tokio::test]
+    async fn call_passes_the_tunnel_of_a_proxy_which_resolves_the_name() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let proxy_url = format!("http://user:secret@{}", listener.local_addr().unwrap());
+        let proxies = Arc::new(Matcher::builder().https(proxy_url).build_lossy());
+        let pool = ConnectionPool::with_proxies(ExpectedServer::Any, proxies);
+        let send_call = || {
+            let request = Request::get("https://validator.test:7400/health");
+            pool.send_request(request.body(RequestBody::default()).unwrap())
+        };
+        let accept_tunnel = async |status: &str| {
+            let mut socket = BufReader::new(listener.accept().await.unwrap().0);
+            let mut head = String::new();
+            while socket.read_line(&mut head).await.unwrap() > 2 {}
+            assert!(head.starts_with("CONNECT validator.test:7400 "), "{head}");
+            assert!(head.contains("Basic dXNlcjpzZWNyZXQ="), "{head}");
+            socket.write_all(format!("HTTP/1.1 {status}\r\n\r\n").as_bytes()).await.unwrap();
+            socket
+        };
+        let (result, _) = tokio::join!(send_call(), accept_tunnel("407 Denied"));
+        let error = result.unwrap_err().source().unwrap().to_string();
+        assert!(error.contains("NO_PROXY") && !error.contains("secret"), "{error}");
+
+        let serve_call = async {
+            let mut stream = create_acceptor().accept(accept_tunnel("200 OK").await).await.unwrap();
+            stream.read_line(&mut String::new()).await.unwrap();
+            stream.write_all(b"HTTP/1.1 204 No Content\r\n\r\n").await.unwrap();
+            stream.flush().await.unwrap();
+            stream
+        };
+        assert_eq!(tokio::join!(send_call(), serve_call).0.unwrap().status(), 204);
+    }
+
+    #[tokio::test]
+    async fn tls_server_without_http2_is_called_over_http1() {
+        let acceptor = create_acceptor();
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let endpoint =
             Endpoint::new(&format!("https://{}", listener.local_addr().unwrap())).unwrap();

@@ -21,14 +21,17 @@ pub fn is_proxy_url(url: &Url) -> bool {
     url.fragment() == Some(PROXY_FRAGMENT)
 }
 
-/// A validator serves TLS on its one API port, so beyond loopback `http` becomes `https`.
-pub(super) fn upgrade_url(mut url: Url) -> Url {
-    let is_loopback = match url.host() {
+pub(super) fn is_loopback_url(url: &Url) -> bool {
+    match url.host() {
         Some(Host::Ipv4(address)) => address.is_loopback(),
         Some(Host::Ipv6(address)) => address.is_loopback(),
         host => host == Some(Host::Domain("localhost")),
-    };
-    if !is_loopback {
+    }
+}
+
+/// A validator serves TLS on its one API port, so beyond loopback `http` becomes `https`.
+pub(super) fn upgrade_url(mut url: Url) -> Url {
+    if !is_loopback_url(&url) {
         let port = url.port_or_known_default();
         let result = url.set_scheme("https").and_then(|()| url.set_port(port));
         result.expect("an HTTP URL has a host");
