@@ -9,6 +9,7 @@
 //! is used at most once above that height, because a second user would have missed the first. So its
 //! writer has missed nothing if it is exclusive, and otherwise at most one share on each other key.
 
+use std::collections::HashSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
@@ -182,7 +183,7 @@ impl State {
             }
             // Another writer's concurrent requests never pause, and it cannot see this conflict.
             BudgetGuard::Exclusive(budget) => {
-                if self.allows_concurrent_requests()
+                if self.is_last_request_concurrent(budget)?
                     && !self.has_contention_marker(budget)?
                     && !self.fits_one_share(calls, self.read_spent_amount(Some(budget))?)
                 {
@@ -204,6 +205,16 @@ impl State {
         let amount = sum_amounts(calls.iter().flat_map(AsRef::as_ref));
         self.allows_concurrent_requests()
             && limits.min().is_some_and(|limit| is_within_share(amount, spent, limit))
+    }
+
+    /// An exclusive request leaves all keys at one height.
+    fn is_last_request_concurrent(&self, budget: Budget) -> Result<bool> {
+        let read_height = |index| {
+            let record = self.cache.read_record(budget.compute_guard_key(index))?;
+            Ok(record.map(|record| record.height))
+        };
+        let heights: HashSet<_> = (0..BUDGET_GUARD_COUNT).map(read_height).collect::<Result<_>>()?;
+        Ok(heights.len() > 1)
     }
 
     fn has_contention_marker(&self, budget: Budget) -> Result<bool> {
