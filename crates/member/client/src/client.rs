@@ -234,7 +234,7 @@ impl Client {
     ) -> Result<SharedCertificate, CallError> {
         let epoch = certificate.statement.epoch;
         if self.epochs().get_epoch(epoch).is_err() {
-            self.wait_for_epoch(epoch).await?;
+            Box::pin(self.wait_for_epoch(epoch)).await?;
         }
         self.require_recent_epochs().await?;
         let verified = self.shared.certificates.verify_certificate(certificate, self.epochs());

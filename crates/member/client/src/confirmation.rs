@@ -116,7 +116,7 @@ impl Client {
 
     /// Asks the validators if needed, and then fails unless [`Self::has_recent_epochs`] holds.
     pub(crate) async fn require_recent_epochs(&self) -> Result<(), CallError> {
-        if self.has_recent_epochs() || self.confirm_epochs(true).await {
+        if self.has_recent_epochs() || Box::pin(self.confirm_epochs(true)).await {
             return Ok(());
         }
         Err(CallError::Transport(format!(

@@ -1,7 +1,7 @@
 //! Runs one idempotent call against validators until a response verifies: it honours retry delays,
 //! replaces a validator that fails or is unresponsive, and hedges against one that is slow.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::Poll;
@@ -18,6 +18,8 @@ use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
 use crate::backlog::BacklogEntry;
 use crate::downloads::{COMPARISON_INTERVAL, Download, MAX_DOWNLOAD_TIME, compare_downloads};
+use crate::failures::Failures;
+use crate::liveness::MAX_SILENCE;
 use crate::routing::Fault;
 use crate::transport::UploadProgress;
 use crate::{CallError, Client, ClientError};
@@ -25,6 +27,8 @@ use crate::{CallError, Client, ClientError};
 const MAX_CONCURRENT_ATTEMPTS: usize = FAN_OUT + 1;
 /// The calls of a client that hedge at once. More would take the CPU that it needs for the responses.
 pub(crate) const MAX_HEDGING_CALLS: usize = 2_048;
+/// A longer timeout could overflow an `Instant`.
+const MAX_TIMEOUT: Duration = Duration::from_hours(24 * 365);
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(50);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(10);
 /// Bound on the delay before calling a suspended validator when no other is left.
@@ -57,49 +61,13 @@ pub(crate) struct Schedule<'a> {
 /// The attempts of one call that are in progress, oldest first.
 struct Attempts<F>(Vec<(ValidatorIndex, Pin<Box<F>>, Download)>);
 
-/// The validators on which a call has failed, each with its refusal if it has pruned the answer.
-#[derive(Default)]
-pub(crate) struct Failures(BTreeMap<ValidatorIndex, Option<Problem>>);
-
-impl Failures {
-    pub(crate) fn insert_error(&mut self, validator: ValidatorIndex, error: CallError) {
-        let refusal = match error {
-            CallError::Refused(problem) if problem.code == ErrorCode::HistoryPruned => {
-                Some(problem)
-            }
-            _ => None,
-        };
-        self.0.insert(validator, refusal);
-    }
-
-    pub(crate) fn count_validators(&self) -> usize {
-        self.0.len()
-    }
-
-    /// Fails if a correct validator has pruned the answer, or the one that `client` is pinned to.
-    /// Some correct validator has pruned as much as the returned refusal names.
-    pub(crate) fn check_not_pruned(&self, client: &Client) -> Result<(), ClientError> {
-        let mut refusals: Vec<_> = self.0.values().flatten().collect();
-        refusals.sort_by_key(|problem| (problem.min_since_ms, problem.first_height));
-        let faulty_count =
-            client.committee().max_faulty().min(client.route.list_validators().len() - 1);
-        let Some(max_index) = refusals.len().checked_sub(faulty_count + 1) else { return Ok(()) };
-        Err(ClientError::Pruned(refusals[faulty_count.min(max_index)].clone()))
-    }
-
-    /// Like [`Self::check_not_pruned`], but an outage of more validators than may be faulty is no
-    /// sign that they have pruned the answer.
-    fn check_not_pruned_by_quorum(&self, client: &Client) -> Result<(), ClientError> {
-        let (committee, validators) = (client.committee(), client.route.list_validators());
-        let undecided = validators.iter().filter(|&&validator| {
-            committee.contains(validator) && !matches!(self.0.get(&validator), Some(Some(_)))
-        });
-        if undecided.count() > committee.max_faulty() {
-            Ok(())
-        } else {
-            self.check_not_pruned(client)
-        }
-    }
+#[derive(Clone, Copy)]
+enum Timer {
+    Deadline,
+    /// The start of the next attempt, or of watching a validator for silence.
+    Wake,
+    Comparison,
+    Skip,
 }
 
 impl Schedule<'_> {
@@ -152,7 +120,7 @@ impl Client {
         route.check_own_deadline(suspensions);
         self.start_failback();
         let start = Instant::now();
-        let mut deadline = std::pin::pin!(sleep(schedule.timeout));
+        let mut deadline = start + schedule.timeout.min(MAX_TIMEOUT);
         let mut attempts = Attempts(Vec::new());
         let mut failed = BTreeSet::new();
         let mut unauthorized = BTreeSet::new();
@@ -261,6 +229,18 @@ impl Client {
                     _ => immediate_count -= 1,
                 }
             }
+            // Most calls end before any timer, so only the earliest is registered.
+            let watch_at = watched.map(|(_, started_at)| started_at + MAX_SILENCE);
+            let watch_at = watch_at.filter(|&instant| Instant::now() < instant);
+            let timers = [
+                (Some(deadline), Timer::Deadline),
+                (Some(launch_at), Timer::Wake),
+                (watch_at, Timer::Wake),
+                (Some(compare_at), Timer::Comparison),
+                (skip_at, Timer::Skip),
+            ];
+            let timers = timers.into_iter().filter_map(|(instant, timer)| Some((instant?, timer)));
+            let (wake_at, timer) = timers.min_by_key(|timer| timer.0).expect("a deadline exists");
             tokio::select! {
                 biased;
                 (validator, result) = attempts.wait_for_next() => match result {
@@ -299,27 +279,39 @@ impl Client {
                     tokio::spawn(timeout(SILENCE_GRACE_PERIOD, async move { attempts.wait_for_all().await }));
                     return Ok(value);
                 }
-                () = &mut deadline => {
-                    failures.check_not_pruned_by_quorum(self)?;
-                    let last_error = last_error.lock().clone();
-                    return Err(ClientError::Timeout { timeout: schedule.timeout, last_error });
-                }
-                () = sleep_until(launch_at) => {}
-                () = sleep_until(compare_at) => {
-                    compare_at = Instant::now() + COMPARISON_INTERVAL;
-                    if compare_downloads(attempts.0.iter_mut().map(|attempt| &mut attempt.2)) {
-                        download_time += COMPARISON_INTERVAL;
-                        if download_time <= schedule.max_download_time {
-                            let postponed = deadline.deadline() + COMPARISON_INTERVAL;
-                            deadline.as_mut().reset(postponed);
-                        }
-                        let redundant = attempts.0.extract_if(.., |attempt| attempt.2.is_redundant);
-                        failed.extend(redundant.map(|(validator, ..)| validator));
+                () = sleep_until(wake_at) => match timer {
+                    Timer::Deadline => {
+                        failures.check_not_pruned_by_quorum(self)?;
+                        let last_error = last_error.lock().clone();
+                        return Err(ClientError::Timeout { timeout: schedule.timeout, last_error });
                     }
-                }
+                    Timer::Wake => {}
+                    Timer::Comparison => {
+                        compare_at = Instant::now() + COMPARISON_INTERVAL;
+                        if compare_downloads(attempts.0.iter_mut().map(|attempt| &mut attempt.2)) {
+                            download_time += COMPARISON_INTERVAL;
+                            if download_time <= schedule.max_download_time {
+                                deadline += COMPARISON_INTERVAL;
+                            }
+                            let redundant = attempts.0.extract_if(.., |attempt| attempt.2.is_redundant);
+                            failed.extend(redundant.map(|(validator, ..)| validator));
+                        }
+                    }
+                    // A queued request's timers are first moved on.
+                    Timer::Skip => if queued_entry.or(head_entry).is_none()
+                        && skip_at.take().is_some()
+                        && let Some((oldest, ..)) = attempts.0.first()
+                    {
+                        match route.is_own(*oldest) {
+                            // Only another validator's receipt shows that the ledger is not the cause.
+                            true => is_own_overdue = true,
+                            false => route.skip_validator(*oldest, suspensions),
+                        }
+                    },
+                },
                 Some(responsive) = async move {
-                    let (validator, started_at) = watched?;
-                    Some(self.find_substitute(validator, started_at).await)
+                    let (validator, started_at) = watched.filter(|_| watch_at.is_none())?;
+                    Some(Box::pin(self.find_substitute(validator, started_at)).await)
                 } => {
                     (watched, substitute, launch_at) = (None, Some(responsive), Instant::now());
                     // Copies of a backlog would only add load.
@@ -330,19 +322,6 @@ impl Client {
                 Some(detector) = OptionFuture::from(omission.as_mut()) => {
                     omission = Some(Box::pin(self.wait_for_omission(detector)));
                     (launch_at, immediate_count) = (Instant::now(), FAN_OUT - 1);
-                }
-                () = sleep_until(skip_at.unwrap_or(start)), if skip_at.is_some() => {
-                    // A queued request's timers are first moved on.
-                    if queued_entry.or(head_entry).is_none()
-                        && skip_at.take().is_some()
-                        && let Some((oldest, ..)) = attempts.0.first()
-                    {
-                        match route.is_own(*oldest) {
-                            // Only another validator's receipt shows that the ledger is not the cause.
-                            true => is_own_overdue = true,
-                            false => route.skip_validator(*oldest, suspensions),
-                        }
-                    }
                 }
                 // An older call has found the validator slow, so this one need not wait as long.
                 () = route.skips.notified(), if schedule.skip_delay.is_some() && hedge_count == 0 => {
@@ -397,7 +376,7 @@ impl Client {
                 self.refresh_epochs_in_background();
             } else if let CallError::Refused(problem) = &error
                 && matches!(problem.code, ErrorCode::InvalidSignature | ErrorCode::Unauthorized)
-                && self.detect_key_rotation(rotation_count).await
+                && Box::pin(self.detect_key_rotation(rotation_count)).await
             {
                 continue;
             }

@@ -51,6 +51,7 @@ mod downloads;
 mod epochs;
 mod error;
 mod failover;
+mod failures;
 mod freshness;
 mod grants;
 mod grouping;

@@ -19,7 +19,7 @@ use crate::transport::MAX_SMALL_BODY_BYTES;
 use crate::{CallError, Client, Endpoint};
 
 /// A validator with an outstanding call is probed once it has sent nothing for this long.
-const MAX_SILENCE: Duration = Duration::from_millis(400);
+pub(crate) const MAX_SILENCE: Duration = Duration::from_millis(400);
 /// How long the silent validator has to answer before candidates are checked too.
 const CANDIDATE_DELAY: Duration = Duration::from_millis(300);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);

@@ -17,7 +17,8 @@ use silverbrook_types::{
 use tokio::time::{Instant, sleep};
 
 use crate::backlog::BacklogEntry;
-use crate::failover::{Failures, LastError, Schedule, add_jitter};
+use crate::failover::{LastError, Schedule, add_jitter};
+use crate::failures::Failures;
 use crate::transport::{MAX_SMALL_BODY_BYTES, UploadProgress};
 use crate::{
     CallError, Client, ClientError, Completion, ProofError, SavedOperations, VerifiedReceipt,
@@ -77,7 +78,9 @@ impl Client {
         let completion = async {
             match self.send_until_expiry(&submission, &last_error).await {
                 Some(receipt) => Ok(Some(receipt)),
-                None => self.resolve_expired(&submission, &last_error, &mut failures).await,
+                None => {
+                    Box::pin(self.resolve_expired(&submission, &last_error, &mut failures)).await
+                }
             }
         };
         tokio::time::timeout(timeout, completion).await.unwrap_or_else(|_| {
@@ -143,7 +146,7 @@ impl Client {
                 let is_early = || client.get_timestamp_ms() <= submission.signed.request.expiry_ms;
                 if matches!(response, Some(Response::Absent(_))) && is_early() {
                     // A later epoch may have repaired the ledger's time.
-                    client.fetch_epochs(validator).await?;
+                    Box::pin(client.fetch_epochs(validator)).await?;
                     // One signature proves nothing, and must not end the attempts to get it ordered.
                     if is_early() {
                         return Err(CallError::Transport(
@@ -257,6 +260,7 @@ impl Client {
         statements.len() >= committee.quorum() && valid.count() >= committee.quorum()
     }
 
+    /// What follows the response is boxed, because every request in flight would otherwise hold its future.
     async fn post_request(
         &self,
         validator: ValidatorIndex,
@@ -271,19 +275,19 @@ impl Client {
         if matches!(&response, Err(CallError::Refused(problem)) if problem.code == ErrorCode::WrongTimeline)
         {
             // The signer needs the restart for its next request.
-            self.fetch_epochs(validator).await.ok();
+            Box::pin(self.fetch_epochs(validator)).await.ok();
         }
         if response.as_ref().is_err_and(is_key_refusal) {
             // The claim is unproved. If it is true, the lane shows that by this validator's height.
-            self.read_validator_height(validator).await?;
+            Box::pin(self.read_validator_height(validator)).await?;
             sleep(ORDERING_DELAY).await;
             return Ok(None);
         }
         match response? {
             RequestStatus::Pending => Ok(None),
             RequestStatus::Saved(receipt) => {
-                let receipt =
-                    self.verify_receipt(signed.request.clone(), *digest, *receipt).await?;
+                let receipt = self.verify_receipt(signed.request.clone(), *digest, *receipt);
+                let receipt = Box::pin(receipt).await?;
                 Ok(Some(Response::Saved(Box::new(receipt))))
             }
             RequestStatus::Absent(statement) => {
@@ -294,7 +298,7 @@ impl Client {
                 }
                 // The signer may have a key of an epoch that this client has yet to learn.
                 if statement.verify_signature(&self.committee()).is_err() {
-                    self.fetch_epochs(validator).await.ok();
+                    Box::pin(self.fetch_epochs(validator)).await.ok();
                     statement.verify_signature(&self.committee()).map_err(ProofError::from)?;
                 }
                 Ok(Some(Response::Absent(statement)))

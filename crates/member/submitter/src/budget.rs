@@ -213,7 +213,8 @@ impl State {
             let record = self.cache.read_record(budget.compute_guard_key(index))?;
             Ok(record.map(|record| record.height))
         };
-        let heights: HashSet<_> = (0..BUDGET_GUARD_COUNT).map(read_height).collect::<Result<_>>()?;
+        let heights: HashSet<_> =
+            (0..BUDGET_GUARD_COUNT).map(read_height).collect::<Result<_>>()?;
         Ok(heights.len() > 1)
     }
 
