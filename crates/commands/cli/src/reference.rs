@@ -188,6 +188,12 @@ fn page_of_commands_is_current() {
 }
 
 #[test]
+fn page_of_gateway_routes_is_current() {
+    let routes = list_routes(silverbrook_gateway::build_openapi_document());
+    check_page("gateway-api.md", &format_sections(&routes));
+}
+
+#[test]
 fn page_of_validator_routes_is_current() {
     let routes = list_routes(silverbrook_node::build_openapi_document());
     check_page("validator-api.md", &format_sections(&routes));

@@ -33,7 +33,7 @@ mod writes;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 
-pub use server::{GatewayConfig, run_gateway};
+pub use server::{GatewayConfig, build_openapi_document, run_gateway};
 use silverbrook_api::{ErrorCode, Problem};
 pub use silverbrook_http_server::TlsFiles;
 use silverbrook_submitter::SubmitterError;

@@ -138,8 +138,8 @@ pub async fn run_gateway(
     }
 }
 
-fn build_router(gateway: Gateway) -> Router {
-    let (router, mut document) = OpenApiRouter::with_openapi(GatewayDocument::openapi())
+fn build_routes() -> OpenApiRouter<Gateway> {
+    OpenApiRouter::with_openapi(GatewayDocument::openapi())
         .routes(routes!(writes::submit_transfers))
         .routes(routes!(runs::submit_run))
         .routes(routes!(settlement::predict_transfers))
@@ -157,12 +157,20 @@ fn build_router(gateway: Gateway) -> Router {
         .routes(routes!(feed::get_transfer))
         .routes(routes!(feed::get_transfer_receipt))
         .routes(routes!(feed::list_members))
-        .split_for_parts();
+}
+
+/// The document that a gateway serves at `/openapi.json`.
+pub fn build_openapi_document() -> utoipa::openapi::OpenApi {
+    let mut document = build_routes().into_openapi();
     let scheme = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
     document.components.get_or_insert_default().add_security_scheme("token", scheme);
     height_floor::describe_heights(&mut document);
-    let document = Json(Arc::new(document));
-    let router = router
+    document
+}
+
+fn build_router(gateway: Gateway) -> Router {
+    let document = Json(Arc::new(build_openapi_document()));
+    let router = Router::from(build_routes())
         .route_layer(from_fn_with_state(gateway.clone(), height_floor::apply_min_height))
         .route_layer(from_fn_with_state(gateway.clone(), height_floor::publish_height))
         .route_layer(from_fn_with_state(gateway.clone(), open_calls::run_submission))
