@@ -8,7 +8,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::limits::KEY_WINDOW_MS;
 use crate::{
-    AccountOwners, BatchKeys, ChainBatch, Epoch, FinalityCertificate, FinalityHeader,
+    AccountOwners, BatchId, BatchKeys, ChainBatch, Epoch, FinalityCertificate, FinalityHeader,
     FinalizedBatch, GrantTable, QuorumCertificate, RequestKey, Round, RowOutcome, SignedProof,
     SignerSet, TermCertificate, TimeoutCertificate,
 };
@@ -17,6 +17,8 @@ use crate::{
 const VERSION_3_TAG: u8 = 3;
 /// The same, if a [`RestartPermit`] follows those fields.
 const PERMIT_TAG: u8 = 4;
+/// The same, if an optional permit and the tip of the last vote follow them.
+const VOTED_TIP_TAG: u8 = 5;
 
 /// The state that keeps a validator from contradicting its own ordering votes and timeouts.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -25,6 +27,8 @@ pub struct SafetyRecord {
     pub epoch: Epoch,
     /// The validator votes only in later rounds.
     pub last_voted_round: Round,
+    /// The tip of its vote in that round, if a pipelined vote may follow (rule S8).
+    pub last_voted_tip: Option<BatchId>,
     /// The validator proposes only in later rounds.
     pub last_proposed_round: Round,
     /// The validator has signed no timeout of a later round.
@@ -100,10 +104,17 @@ impl BorshSerialize for SafetyRecord {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
         (self.last_voted_round, self.last_proposed_round).serialize(writer)?;
         (&self.high_certificate, &self.high_timeout, &self.term_certificate).serialize(writer)?;
-        let tag = if self.restart_permit.is_some() { PERMIT_TAG } else { VERSION_3_TAG };
+        let tag = match (self.last_voted_tip, &self.restart_permit) {
+            (Some(_), _) => VOTED_TIP_TAG,
+            (None, Some(_)) => PERMIT_TAG,
+            (None, None) => VERSION_3_TAG,
+        };
         (tag, self.epoch, self.last_timeout_round).serialize(writer)?;
         [self.is_locked, self.is_recovering, self.may_have_lost_later_epoch].serialize(writer)?;
-        self.restart_permit.iter().try_for_each(|permit| permit.serialize(writer))
+        match self.last_voted_tip {
+            Some(tip) => (&self.restart_permit, tip).serialize(writer),
+            None => self.restart_permit.iter().try_for_each(|permit| permit.serialize(writer)),
+        }
     }
 }
 
@@ -115,13 +126,21 @@ impl BorshDeserialize for SafetyRecord {
         let tag = u8::deserialize_reader(reader)?;
         let (epoch, last_timeout_round, [is_locked, is_recovering, may_have_lost_later_epoch]) =
             match tag {
-                VERSION_3_TAG | PERMIT_TAG => BorshDeserialize::deserialize_reader(reader)?,
+                VERSION_3_TAG..=VOTED_TIP_TAG => BorshDeserialize::deserialize_reader(reader)?,
                 // The earlier formats do not say whether the last vote was a timeout.
                 byte => (Epoch(0), last_voted_round, [false, borsh::from_slice(&[byte])?, false]),
             };
+        let restart_permit = match tag {
+            PERMIT_TAG => Some(RestartPermit::deserialize_reader(reader)?),
+            VOTED_TIP_TAG => BorshDeserialize::deserialize_reader(reader)?,
+            _ => None,
+        };
+        let last_voted_tip =
+            (tag == VOTED_TIP_TAG).then(|| BatchId::deserialize_reader(reader)).transpose()?;
         Ok(Self {
             epoch,
             last_voted_round,
+            last_voted_tip,
             last_proposed_round,
             last_timeout_round,
             is_locked,
@@ -130,9 +149,7 @@ impl BorshDeserialize for SafetyRecord {
             term_certificate,
             is_recovering,
             may_have_lost_later_epoch,
-            restart_permit: (tag == PERMIT_TAG)
-                .then(|| RestartPermit::deserialize_reader(reader))
-                .transpose()?,
+            restart_permit,
         })
     }
 }

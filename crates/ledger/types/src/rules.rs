@@ -20,6 +20,8 @@ pub struct Rules {
     pub binds_request_id: bool,
     /// Whether a leader adds a [`BatchSalt`](crate::BatchSalt).
     pub salts_batches: bool,
+    /// The number of rounds by which a validator's votes may run ahead of the certificates (rule S8).
+    pub pipeline_depth: u64,
 }
 
 const RULES_1: Rules = Rules {
@@ -29,6 +31,7 @@ const RULES_1: Rules = Rules {
     binds_timeline: false,
     binds_request_id: false,
     salts_batches: false,
+    pipeline_depth: 0,
 };
 const RULES_2: Rules = Rules {
     version: 2,
@@ -36,6 +39,7 @@ const RULES_2: Rules = Rules {
     binds_timeline: true,
     binds_request_id: true,
     salts_batches: true,
+    pipeline_depth: 2,
     ..RULES_1
 };
 const TEST_RULES: Rules = Rules {

@@ -8,7 +8,7 @@ use silverbrook_types::{
     VerificationError, Verified,
 };
 
-use crate::{Certificates, Consensus, ConsensusMessage};
+use crate::{Certificates, Consensus, ConsensusMessage, MAX_RUNNING_ROUNDS};
 
 /// The certificates in one message.
 #[derive(Clone, Copy, Default)]
@@ -47,8 +47,12 @@ impl ConsensusMessage {
             Self::Proposal(message) => {
                 CertificateRefs { timeout: None, ..(&message.certificates).into() }
             }
-            Self::Vote(_) | Self::Resignation(_) => none,
-            Self::Sync(certificates) | Self::TimeoutRequest(certificates) => certificates.into(),
+            Self::Vote(_) | Self::Resignation(_) | Self::Excluded(_) | Self::RoundRequest(_) => {
+                none
+            }
+            Self::Sync(certificates)
+            | Self::TimeoutRequest(certificates)
+            | Self::PipelinedBlocks { certificates, .. } => certificates.into(),
             Self::Timeout { high_certificate, .. } => {
                 CertificateRefs { quorum: Some(high_certificate), ..none }
             }
@@ -87,7 +91,7 @@ impl Consensus {
     ) -> NewCertificates {
         NewCertificates {
             quorum: quorum
-                .filter(|quorum| quorum.statement.round > self.get_certified().round)
+                .filter(|quorum| self.safety.needs_certificate(quorum.statement.round))
                 .cloned(),
             timeout: timeout.filter(|timeout| timeout.round >= self.get_round()).cloned(),
             term: term.filter(|term| term.statement.term >= self.get_term()).cloned(),
@@ -118,10 +122,28 @@ impl Consensus {
         Ok(())
     }
 
+    /// The quorum certificates that were adopted since the last call, other than the highest. Voters
+    /// need that of each pipelined round (rule F2).
+    pub fn take_overtaken_certificates(&mut self) -> Vec<Certificates> {
+        let (high_round, mut quorums) =
+            (self.get_certified().round, std::mem::take(&mut self.new_certificates));
+        quorums.retain(|quorum| quorum.statement.round < high_round);
+        quorums
+            .into_iter()
+            .map(|quorum| Certificates { quorum, timeout: None, term: None })
+            .collect()
+    }
+
     pub(crate) fn observe_quorum(&mut self, certificate: Verified<QuorumCertificate>) {
         self.check_own_signature(certificate.statement.round, &certificate.signers);
         self.rejoin.record_witness(&certificate);
         self.finish_certified_round(certificate.statement);
+        if self.safety.pipeline_depth() > 0
+            && self.safety.needs_certificate(certificate.statement.round)
+        {
+            self.new_certificates.truncate(MAX_RUNNING_ROUNDS);
+            self.new_certificates.push((*certificate).clone());
+        }
         let was_incomplete = self.record().may_have_lost_later_epoch;
         self.safety.observe_quorum(certificate);
         if was_incomplete && !self.record().may_have_lost_later_epoch {

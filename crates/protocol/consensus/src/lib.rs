@@ -7,6 +7,7 @@
 //! batches. The caller checks that a tip validly extends its parent's before it votes or proposes.
 //! A validator that is locked on a certified block may sign the finality headers of that round's
 //! batches at once, and their certificate then takes the role of the second round.
+//! *Pipelined* blocks follow each other without waiting for certificates, and commit nothing.
 //!
 //! **Terms** give liveness and play no part in safety. One leader proposes and collects the votes
 //! for a whole term. Complaints of about half of the validators start the next term, whose leader

@@ -1,10 +1,15 @@
 //! Messages of the ordering protocol.
 
+use std::io;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use silverbrook_types::{
-    BlockStatement, Complaint, Proposal, QuorumCertificate, Round, Term, TermCertificate,
-    TimeoutCertificate, TimeoutStatement, Vote,
+    Block, BlockStatement, Complaint, Proposal, QuorumCertificate, Round, Term, TermCertificate,
+    TimeoutCertificate, TimeoutStatement, Vote, read_vector,
 };
+
+/// The most rounds that a leader runs at once, and that a voter keeps blocks of.
+pub const MAX_RUNNING_ROUNDS: usize = 16;
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum ConsensusMessage {
@@ -23,6 +28,16 @@ pub enum ConsensusMessage {
     },
     /// A leader's complaint about its own term, which the sender has verified.
     Resignation(Vote<Complaint>),
+    /// The leader repeats the pipelined blocks that its certificates do not cover (rule S8).
+    PipelinedBlocks {
+        #[borsh(deserialize_with = "deserialize_blocks")]
+        blocks: Vec<Block>,
+        certificates: Certificates,
+    },
+    /// The sender cannot vote for the leader's block, because it has signed in that round (rule L5).
+    Excluded(Round),
+    /// The sender recovers, and votes only once this round is certified (rule S5).
+    RoundRequest(Round),
 }
 
 /// A proposal with the certificates that justify its round and term.
@@ -70,4 +85,8 @@ pub enum RecordState {
     Recovering,
     /// Intact since the restart of the ledger, but it may have forgotten a height before that.
     IntactSinceRestart,
+}
+
+fn deserialize_blocks(reader: &mut impl io::Read) -> io::Result<Vec<Block>> {
+    read_vector(reader, "number of pipelined blocks", MAX_RUNNING_ROUNDS)
 }

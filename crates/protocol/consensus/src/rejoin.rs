@@ -3,12 +3,13 @@
 use std::sync::Arc;
 
 use rand::{Rng, RngExt};
+use silverbrook_types::limits::RETRY_INTERVAL_MS;
 use silverbrook_types::{
-    Committee, Height, QuorumCertificate, Round, SignerSet, Term, ValidatorIndex,
+    Committee, Height, QuorumCertificate, Round, SignerSet, Term, Throttle, Time, ValidatorIndex,
     VerificationError, Verified,
 };
 
-use crate::{Consensus, RecordState, RejoinReport};
+use crate::{Consensus, ConsensusMessage, RecordState, RejoinReport};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Phase {
@@ -27,6 +28,7 @@ pub struct Rejoin {
     /// Those of them whose record is from before a restart of the ledger.
     continuous_reporters: SignerSet,
     rejoin_round: Option<Round>,
+    round_request: Throttle,
     /// Whether a height of this epoch is known to be finalized.
     has_finalized_height: bool,
     /// The first term that this validator may lead. Known once a quorum has reported.
@@ -43,6 +45,7 @@ impl Rejoin {
             intact_reporters: SignerSet::default(),
             continuous_reporters: SignerSet::default(),
             rejoin_round: None,
+            round_request: Throttle::default(),
             has_finalized_height: false,
             first_own_term: None,
             witnesses: vec![None; committee.index_count()],
@@ -218,6 +221,17 @@ impl Consensus {
             if self.safety.try_finish_recovery(round) {
                 self.store_safety_record();
             }
+        }
+    }
+
+    /// An idle ledger runs one round for each requested empty batch, which is too few to skip a pipeline.
+    pub(crate) fn request_rejoin_round(&mut self, now: Time) {
+        if let Some(round) = self.rejoin.rejoin_round
+            && self.record().is_recovering
+            && self.safety.pipeline_depth() > 0
+            && self.rejoin.round_request.try_acquire(now, RETRY_INTERVAL_MS)
+        {
+            self.send(self.get_leader(0), ConsensusMessage::RoundRequest(round));
         }
     }
 

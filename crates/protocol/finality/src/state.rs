@@ -32,8 +32,8 @@ pub struct Finality {
     committed_height: Height,
     /// The last finalized height that is durable.
     synced_height: Height,
-    /// The lock of consensus at the last tick.
-    lock: Option<Lock>,
+    /// The locks of consensus at the last tick.
+    locks: Vec<Lock>,
     inbox: ProofInbox,
     verification_count: usize,
     outputs: VecDeque<Output>,
@@ -96,7 +96,7 @@ impl Finality {
             epoch,
             committed_height: tip.header.height,
             synced_height: tip.header.height,
-            lock: None,
+            locks: Vec::new(),
             tip: Arc::new(tip),
             tip_history,
             tip_grants,
@@ -135,11 +135,11 @@ impl Finality {
         self.tip().is_seal_of(self.epoch)
     }
 
-    /// Whether the leader has to run a second round: its own lock does not cover some batch, or the
-    /// early votes for one have not reached a quorum in time.
-    pub fn needs_commit(&self, now: Time) -> bool {
-        let mut uncommitted =
-            self.slots.iter().filter(|slot| slot.batch.height > self.committed_height);
+    /// Whether the leader has to run a second round: its own locks do not cover some batch up to
+    /// `ordered_height`, or the early votes for one have not reached a quorum in time.
+    pub fn needs_commit(&self, now: Time, ordered_height: Height) -> bool {
+        let heights = self.committed_height.next()..=ordered_height;
+        let mut uncommitted = self.slots.iter().filter(|slot| heights.contains(&slot.batch.height));
         uncommitted.any(|slot| {
             !self.is_signable(&slot.batch)
                 || slot.first_vote_ms.is_some_and(|time_ms| now.since(time_ms) >= RETRY_INTERVAL_MS)
@@ -280,10 +280,10 @@ impl Finality {
         &mut self,
         now: Time,
         certificates: &mut CertificateStore,
-        lock: Option<Lock>,
+        locks: impl IntoIterator<Item = Lock>,
         may_vote: bool,
     ) -> Result<(), FinalityError> {
-        self.lock = lock;
+        self.locks = locks.into_iter().collect();
         self.derive_headers()?;
         while let Some(slot) = self.slots.front()
             && let (Some(result), Some(proof)) = (slot.result.clone(), slot.proof.clone())
@@ -387,7 +387,7 @@ impl Finality {
             descendants.any(|slot| slot.batch.id == tip)
         };
         batch.height <= self.committed_height
-            || self.lock.is_some_and(|lock| lock.covers_batch(batch, is_ancestor_of))
+            || self.locks.iter().any(|lock| lock.covers_batch(batch, is_ancestor_of))
     }
 
     /// Derives the headers up to the last proved and signable batch. A quorum has checked all of

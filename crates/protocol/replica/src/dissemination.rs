@@ -16,10 +16,11 @@ use silverbrook_mempool::sum_costs;
 use silverbrook_peers::TokenBucket;
 use silverbrook_types::limits::{MAX_BATCH_OPERATIONS, MAX_UNFINALIZED_BATCHES};
 use silverbrook_types::{
-    BatchError, BatchId, ChainBatch, Height, MemberRegistry, Recipients, Signed, SignedProof,
-    SignerSet, Term, Time, ValidatorIndex, encode,
+    BatchError, BatchId, Block, ChainBatch, Height, MemberRegistry, Recipients, Signed,
+    SignedProof, SignerSet, Term, Time, ValidatorIndex, encode,
 };
 
+use crate::batch_payload::BatchPayload;
 use crate::job::Task;
 use crate::loss_detector::LossDetector;
 use crate::missed_shards::MissedShards;
@@ -58,10 +59,12 @@ pub struct Dissemination {
 
 #[derive(Clone, Debug)]
 pub enum DisseminationEvent {
-    /// `term` is present if that term's leader broadcast the batch. Its form is checked.
+    /// `term` is present if that term's leader broadcast the batch, and `block` if it proposed
+    /// the batch with that. The batch's form is checked.
     Batch {
         batch: Arc<ChainBatch>,
         term: Option<Term>,
+        block: Option<Box<Block>>,
     },
     Proof {
         origin: ValidatorIndex,
@@ -198,7 +201,10 @@ impl Dissemination {
             self.pulled_parent = expected;
             self.batch_puller.expedite(batch.parent);
             let result = batch.batch.check_form(&view.context.members).map_err(PayloadError::from);
-            self.push_event(from, result.map(|()| DisseminationEvent::Batch { batch, term: None }));
+            self.push_event(
+                from,
+                result.map(|()| DisseminationEvent::Batch { batch, term: None, block: None }),
+            );
         }
     }
 
@@ -339,9 +345,10 @@ fn parse_payload(
         let proof: Arc<SignedProof> = decode_payload(expected, payload)?;
         (proof.value.transition.height, DisseminationEvent::Proof { origin, proof })
     } else {
-        let batch: Arc<ChainBatch> = decode_payload(expected, payload)?;
+        let payload: Arc<BatchPayload> = decode_payload(expected, payload)?;
+        let (batch, block) = (payload.batch.clone(), payload.get_block(term).map(Box::new));
         batch.batch.check_form(members)?;
-        (batch.height, DisseminationEvent::Batch { batch, term: Some(term) })
+        (batch.height, DisseminationEvent::Batch { batch, term: Some(term), block })
     };
     (actual == expected).then_some(event).ok_or(PayloadError::Height { actual, expected })
 }

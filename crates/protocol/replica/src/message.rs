@@ -166,10 +166,10 @@ impl Message {
 
     /// What the message counts for in a peer's budget (rule B4), and whether it comes with every height.
     pub(crate) fn compute_charge(&self) -> (usize, bool) {
-        use ConsensusMessage::{Proposal, Sync, Vote};
+        use ConsensusMessage::{Excluded, Proposal, Sync, Vote};
         const FREQUENT_BYTES: usize = 128;
         match self {
-            Self::Consensus(Vote(_) | Proposal(_) | Sync(_))
+            Self::Consensus(Vote(_) | Proposal(_) | Sync(_) | Excluded(_))
             | Self::VoteSums(_)
             | Self::FinalityVote(_)
             | Self::FinalityCertificate(_) => (FREQUENT_BYTES, true),
@@ -212,7 +212,12 @@ impl Message {
             Self::Consensus(ConsensusMessage::Timeout { .. }) => "timeout",
             Self::Consensus(ConsensusMessage::Complaint { .. }) => "complaint",
             Self::Consensus(ConsensusMessage::Resignation(_)) => "resignation",
-            Self::Consensus(ConsensusMessage::Proposal(_)) => "proposal",
+            Self::Consensus(
+                ConsensusMessage::Proposal(_) | ConsensusMessage::PipelinedBlocks { .. },
+            ) => "proposal",
+            Self::Consensus(ConsensusMessage::Excluded(_) | ConsensusMessage::RoundRequest(_)) => {
+                "round_request"
+            }
             Self::Consensus(ConsensusMessage::Sync(_)) => "ordering_certificate",
             Self::Consensus(ConsensusMessage::TimeoutRequest(_)) => "timeout_request",
             Self::FinalityVote(_) => "finality_vote",

@@ -8,7 +8,7 @@ use silverbrook_consensus::Consensus;
 use silverbrook_finality::{CertificateStore, Finality};
 use silverbrook_mempool::{Deadlines, GrantHistory, RequestHistory};
 use silverbrook_peers::PeerTable;
-use silverbrook_types::{Height, SignerSet, Time, ValidatorIndex};
+use silverbrook_types::{Height, Lock, SignerSet, Time, ValidatorIndex};
 
 use crate::Context;
 use crate::settings::Settings;
@@ -50,6 +50,13 @@ impl SharedState {
     /// Rule O4: the largest size class that gets a vote.
     pub fn get_max_size_class(&self) -> u8 {
         self.context.proof_system.get_max_cost().size_class
+    }
+
+    /// Rule F2: the locks on the chain, highest first. Rule D2 needs the batches up to the highest QC
+    /// beside an early vote, so there are none while the chain lacks those.
+    pub fn list_locks(&self) -> Vec<Lock> {
+        let (tip, locks) = (self.consensus.get_certified().tip, self.consensus.iterate_locks());
+        locks.rev().take_while(|lock| self.batches.is_ancestor(lock.tip, tip)).collect()
     }
 
     /// The highest height that is known to be under a quorum certificate.

@@ -120,12 +120,16 @@ impl Attacker {
 
     /// Signs the altered block of `message`, sends it to `to`, and certifies it if a quorum votes for it.
     pub fn propose_forgery(&mut self, to: Vec<ValidatorIndex>, mut message: ProposalMessage) {
-        let statement = message.proposal.value.get_statement();
+        self.collect_forgery(message.proposal.value.get_statement());
         message.proposal = self.sign_value(message.proposal.value);
+        self.send(to, Message::Consensus(ConsensusMessage::Proposal(message)));
+    }
+
+    /// Votes for `statement`, and certifies it if a quorum does.
+    pub fn collect_forgery(&mut self, statement: BlockStatement) {
         self.forged = Some((statement, VoteCollector::default()));
         let own_vote = Message::Consensus(ConsensusMessage::Vote(self.sign_vote(statement)));
         self.collect_vote(self.context.index, &own_vote);
-        self.send(to, Message::Consensus(ConsensusMessage::Proposal(message)));
     }
 
     /// `payload` whole, as a broadcast of this term.

@@ -71,6 +71,8 @@ pub enum Kind {
     Colluding,
     /// Sends its proofs to the leader, but does not broadcast those that the leader delegates.
     SilentDelegate,
+    /// Gives some validators a second branch of pipelined blocks.
+    SplitPipeline,
 }
 
 impl Kind {
@@ -116,6 +118,7 @@ impl Kind {
             Self::StopReading => Box::new(stop_reading::StopReading),
             Self::Mutate => Box::new(mutate::Mutate),
             Self::BadPipelining => Box::new(bad_pipelining::BadPipelining),
+            Self::SplitPipeline => Box::<split_pipeline::SplitPipeline>::default(),
             Self::SmallJunk => Box::new(small_junk::SmallJunk),
             Self::JunkShards => Box::<junk_shards::JunkShards>::default(),
             Self::Colluding => Box::new(colluding::Colluding::new(attacker, coalition)),

@@ -111,6 +111,9 @@ impl Participant {
         let Some((strategy, attacker)) = activate(&mut self.adversary, now) else {
             return self.replica.handle_tick(now);
         };
+        if strategy.needs_signed_proposals() {
+            self.replica.set_max_running_rounds(0);
+        }
         for (from, message) in attacker.take_due_inputs() {
             self.replica.handle_message(strategy.get_time(attacker), from, message);
         }

@@ -135,7 +135,9 @@ impl VotingEvidence {
     }
 }
 
-/// The round and the tip of a certified block and of its parent, which is certified too.
+/// The round and the tip of a certified block and of its parent. A pipelined block's parent may lack
+/// a certificate, but it too orders every batch that was saved up to its round.
 fn list_blocks(statement: &BlockStatement) -> [(Round, BatchId); 2] {
-    [(statement.round, statement.tip), (statement.parent_round, statement.parent_tip)]
+    let parent_round = Round(statement.parent_round.0 - u64::from(statement.is_pipelined()));
+    [(statement.round, statement.tip), (parent_round, statement.parent_tip)]
 }

@@ -14,6 +14,7 @@ pub struct Cluster {
     /// In the order in which they lead.
     pub nodes: Vec<Node>,
     pub now: Time,
+    pipeline_depth: u64,
     start_count: u64,
 }
 
@@ -33,6 +34,11 @@ pub fn create_keys(index: ValidatorIndex) -> Arc<ValidatorKeys> {
 impl Cluster {
     /// The first leader has timed out round 1, and certified a block without a batch in round 2.
     pub fn new() -> Self {
+        Self::with_pipeline_depth(0)
+    }
+
+    /// The rounds of [`Self::new`] are `pipeline_depth` higher.
+    pub fn with_pipeline_depth(pipeline_depth: u64) -> Self {
         let create_member = |index| {
             Member::new(
                 "",
@@ -43,10 +49,16 @@ impl Cluster {
         };
         let genesis = GenesisDescriptor::from_members((0..4).map(create_member).collect());
         let committee = Committee::new(&genesis).unwrap();
-        let create_node = |index| Node::new(&committee, index, Some(SafetyRecord::default()), 0);
+        let create_node =
+            |index| Node::new(&committee, pipeline_depth, index, Some(SafetyRecord::default()), 0);
         let nodes = committee.compute_leader_order().into_iter().map(create_node).collect();
-        let mut cluster =
-            Self { committee, nodes, now: Time { monotonic_ms: 0, unix_ms: 4000 }, start_count: 0 };
+        let mut cluster = Self {
+            committee,
+            nodes,
+            now: Time { monotonic_ms: 0, unix_ms: 4000 },
+            pipeline_depth,
+            start_count: 0,
+        };
         (0..4).for_each(|node| cluster.send_reports(node));
         cluster.deliver_messages();
         cluster.propose_tip(0, cluster.committee.start_header().batch_id, false);
@@ -56,8 +68,13 @@ impl Cluster {
     /// Starts `node` from `stored`, with the reports of the connected validators.
     pub fn restart_node(&mut self, node: usize, stored: Option<SafetyRecord>) {
         self.start_count += 1;
-        self.nodes[node] =
-            Node::new(&self.committee, self.nodes[node].index, stored, self.start_count);
+        self.nodes[node] = Node::new(
+            &self.committee,
+            self.pipeline_depth,
+            self.nodes[node].index,
+            stored,
+            self.start_count,
+        );
         self.send_reports(node);
     }
 
@@ -120,13 +137,20 @@ impl Cluster {
 impl Node {
     fn new(
         committee: &Committee,
+        pipeline_depth: u64,
         index: ValidatorIndex,
         stored: Option<SafetyRecord>,
         seed: u64,
     ) -> Self {
         let recovered = RecoveredState { safety: stored.clone(), ..RecoveredState::default() };
-        let consensus =
-            Consensus::new(committee.clone(), index, create_keys(index), &recovered, seed);
+        let consensus = Consensus::new(
+            committee.clone(),
+            pipeline_depth,
+            index,
+            create_keys(index),
+            &recovered,
+            seed,
+        );
         Self { index, consensus, stored, is_connected: true, finality_votes: Vec::new() }
     }
 
@@ -152,7 +176,9 @@ impl Node {
             Output::FinalityVote(vote) => {
                 self.finality_votes.push((vote.statement, self.stored.clone()))
             }
-            Output::Aggregate(set) => self.consensus.handle_aggregation(set.aggregate(committee)),
+            Output::Aggregate(set) => {
+                _ = self.consensus.handle_aggregation(set.aggregate(committee))
+            }
             output => panic!("unexpected output {output:?}"),
         }
         true

@@ -2,6 +2,7 @@
 //! it checks.
 
 mod cluster;
+mod pipelining;
 mod rounds;
 mod starts;
 mod terms;

@@ -69,7 +69,7 @@ fn f2_lock_covers_only_the_ordered_batches_of_its_round() {
     let mut fixture = Fixture::new(&[4, 5, 5, 5]).with_proofs();
     assert_eq!(fixture.take_votes(6, 3), []);
     assert_eq!(list_heights(fixture.take_votes(5, 3)), [2, 3]);
-    assert!(fixture.finality.needs_commit(Time::default()));
+    assert!(fixture.finality.needs_commit(Time::default(), Height(u64::MAX)));
     fixture.finality.commit_through(Height(3));
     assert_eq!(list_heights(fixture.take_votes(6, 4)), [1]);
 }
@@ -79,16 +79,19 @@ fn f2_commit_is_needed_only_once_the_early_votes_are_overdue() {
     let (mut fixture, later) =
         (Fixture::new(&[5]), Time { monotonic_ms: RETRY_INTERVAL_MS, unix_ms: 0 });
     assert_eq!(fixture.take_votes(5, 1), []);
-    assert!(!fixture.finality.needs_commit(later));
+    assert!(!fixture.finality.needs_commit(later, Height(u64::MAX)));
     let mut fixture = fixture.with_proofs();
     let header = fixture.take_votes(5, 1)[0];
     assert_eq!(
-        [Time::default(), later].map(|now| fixture.finality.needs_commit(now)),
+        [Time::default(), later].map(|now| fixture.finality.needs_commit(now, Height(u64::MAX))),
         [false, true]
     );
     fixture.certify_header(header);
     fixture.take_votes(5, 1);
-    assert_eq!((*fixture.finality.tip(), fixture.finality.needs_commit(later)), (header, false));
+    assert_eq!(
+        (*fixture.finality.tip(), fixture.finality.needs_commit(later, Height(u64::MAX))),
+        (header, false)
+    );
 }
 
 #[test]

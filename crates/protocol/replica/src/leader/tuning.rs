@@ -39,6 +39,8 @@ pub struct PacingTuning {
     pub trailing_delay_ms: u64,
     pub trailing_check_ms: u64,
     pub trailing_delay_factor: u64,
+    /// S8: the leader proposes a batch at once while fewer rounds than this run.
+    pub max_running_rounds: usize,
     /// F5: a collector sends at most one message of sums per this interval.
     pub sum_interval_ms: u64,
     /// F5: new collectors are drawn once rounds or heights have been overdue this much longer than timely.
@@ -84,6 +86,7 @@ impl Default for PacingTuning {
             trailing_delay_ms: 100,
             trailing_check_ms: 20,
             trailing_delay_factor: 2,
+            max_running_rounds: 4,
             sum_interval_ms: 8,
             max_overdue_ms: 750,
             merge_request_rate: 3000,

@@ -24,20 +24,25 @@ impl LeaderState {
     /// Collectors relay only a proposal that follows a QC, and only once.
     pub fn route_proposal(&mut self, view: &View, message: &ProposalMessage) -> Recipients {
         let round = message.proposal.value.round;
-        let previous_round = std::mem::replace(&mut self.proposed_round, round);
-        if previous_round == round {
-            self.repeated_round = round;
-        } else {
-            self.collectors.record_certificate(
-                view.now,
-                VoteKind::Ordering,
-                self.repeated_round == previous_round,
-            );
+        match round <= self.proposed_round {
+            true => self.record_repeat(round),
+            false => self.record_proposal(view.now, round),
         }
         match self.repeated_round == round || message.certificates.timeout.is_some() {
             true => Recipients::Peers,
             false => self.list_audience(),
         }
+    }
+
+    /// The blocks up to `round` are sent again.
+    pub fn record_repeat(&mut self, round: Round) {
+        (self.repeated_round, self.has_repeated) = (round, true);
+    }
+
+    pub(super) fn record_proposal(&mut self, now: Time, round: Round) {
+        self.proposed_round = round;
+        let is_overdue = std::mem::take(&mut self.has_repeated);
+        self.collectors.record_certificate(now, VoteKind::Ordering, is_overdue);
     }
 
     /// Announces a new plan.
@@ -78,19 +83,23 @@ impl LeaderState {
         self.announce_collectors(vec![voter], outbox);
     }
 
-    /// Rule O6. The votes are not yet verified.
+    /// Rule O6. The votes are not yet verified. Of rounds that overlap, only the first is timed.
     pub fn record_votes(&mut self, view: &View, voters: &[ValidatorIndex], round: Round) {
         voters.iter().for_each(|&voter| self.collectors.record_vote(view.now, voter));
-        if round != view.consensus.get_round() {
+        if !(view.consensus.get_round()..view.consensus.get_proposal_round()).contains(&round) {
             return;
         }
-        if round != self.slow_voters.round() {
+        let is_first = round > self.voted_round;
+        self.voted_round = self.voted_round.max(round);
+        if is_first && self.slow_voters.round() < view.consensus.get_round() {
             let quorum = view.consensus.get_certificates().quorum;
             let is_timed = quorum.statement.round == self.slow_voters.round();
             let signers = if is_timed { quorum.signers } else { SignerSet::default() };
             self.slow_voters.start_round(round, &signers);
         }
-        voters.iter().for_each(|&voter| self.slow_voters.record_vote(view.now, voter));
+        if round == self.slow_voters.round() {
+            voters.iter().for_each(|&voter| self.slow_voters.record_vote(view.now, voter));
+        }
     }
 
     pub fn record_finality_vote(&mut self, now: Time, voter: ValidatorIndex) {

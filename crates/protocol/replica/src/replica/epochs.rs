@@ -135,7 +135,9 @@ impl Replica {
             && let (view, members) = (next.shared.at(now), &self.shared.context.members)
             && let Some(batch) = leader.resume_early_batch(&view, members, &mut next.outbox)
         {
-            next.publish_batch(now, batch);
+            // All early batches name round 1, so they share one block.
+            next.append_own_batch(now, &batch);
+            next.publish_batch(now, &batch);
         }
         for (from, message) in take(&mut self.early_messages).into_messages() {
             if is_continuing(&from) {

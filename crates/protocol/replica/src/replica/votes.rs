@@ -1,6 +1,6 @@
 //! Routes votes, their sums and certificates between voters, collectors and the leader (rule F5).
 
-use silverbrook_consensus::ConsensusMessage;
+use silverbrook_consensus::{Certificates, ConsensusMessage};
 use silverbrook_types::{
     AnyAggregation, AnyVoteSet, Collected, FinalityCertificate, Recipients, Time, ValidatorIndex,
     Verified,
@@ -27,6 +27,10 @@ impl Replica {
             (ConsensusMessage::Proposal(message), Recipients::Peers, Some(leader)) => {
                 leader.route_proposal(&self.shared.at(now), message)
             }
+            (ConsensusMessage::PipelinedBlocks { blocks, .. }, _, Some(leader)) => {
+                blocks.last().inspect(|block| leader.record_repeat(block.round));
+                to
+            }
             (ConsensusMessage::Sync(_), Recipients::Peers, Some(leader)) => leader.list_audience(),
             _ => to,
         }
@@ -45,9 +49,14 @@ impl Replica {
                 leader.record_votes(&view, &[from], vote.statement.round)
             }
             (ConsensusMessage::Proposal(message), None)
-                if from == view.get_leader() && view.consensus.get_proposed().is_none() =>
+                if from == view.get_leader() && view.consensus.get_signed_block().is_none() =>
             {
                 self.vote_router.record_direct_proposal(message.proposal.value.round)
+            }
+            (ConsensusMessage::PipelinedBlocks { blocks, .. }, None)
+                if from == view.get_leader() =>
+            {
+                blocks.last().inspect(|block| self.vote_router.record_direct_proposal(block.round));
             }
             _ => {}
         }
@@ -74,10 +83,17 @@ impl Replica {
         is_new
     }
 
-    /// A collector relays the newest QC and proposal, and sums the new votes of its part.
+    /// A collector relays each new QC and signed proposal, and sums the new votes of its part.
     pub(super) fn collect_part(&mut self, now: Time) {
+        for certificates in self.shared.consensus.take_overtaken_certificates() {
+            let audience = self.leader.as_ref().map(|leader| leader.list_audience());
+            if let Some(audience) = audience.or_else(|| self.vote_router.list_audience()) {
+                self.outbox
+                    .send(audience, Message::Consensus(ConsensusMessage::Sync(certificates)));
+            }
+        }
         let consensus = &self.shared.consensus;
-        let proposed_round = consensus.get_proposed().map(|block| block.round);
+        let proposed_round = consensus.get_signed_block().map(|block| block.round);
         if self.vote_router.record_rounds(consensus.get_certified().round, proposed_round) {
             // Neither comes about without the leader, whose own messages reach few validators.
             self.monitor.record_leader_message(now);
@@ -113,10 +129,9 @@ impl Replica {
     pub(super) fn handle_aggregation(&mut self, now: Time, aggregation: AnyAggregation) {
         self.exclude_voters(now, aggregation.invalid_voters());
         let AnyAggregation::Finality(aggregation) = aggregation else {
-            let round = self.shared.consensus.get_certified().round;
-            self.shared.consensus.handle_aggregation(aggregation);
-            if self.shared.consensus.get_certified().round > round {
-                let sync = ConsensusMessage::Sync(self.shared.consensus.get_certificates());
+            if let Some(quorum) = self.shared.consensus.handle_aggregation(aggregation) {
+                let certificates = self.shared.consensus.get_certificates();
+                let sync = ConsensusMessage::Sync(Certificates { quorum, ..certificates });
                 self.share_own_certificate(Message::Consensus(sync));
             }
             return;

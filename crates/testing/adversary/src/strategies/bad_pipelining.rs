@@ -20,6 +20,10 @@ const VARIANTS: [Variant; 2] = [Variant::LateCertificates, Variant::UnknownTip];
 pub struct BadPipelining;
 
 impl Strategy for BadPipelining {
+    fn needs_signed_proposals(&self) -> bool {
+        true
+    }
+
     fn send_message(&mut self, attacker: &mut Attacker, to: Vec<ValidatorIndex>, message: Message) {
         match (attacker.select_variant(&VARIANTS), &message) {
             (Variant::LateCertificates, Message::Consensus(ConsensusMessage::Sync(_))) => {}

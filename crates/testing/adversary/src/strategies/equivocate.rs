@@ -21,6 +21,10 @@ pub struct Equivocate {
 }
 
 impl Strategy for Equivocate {
+    fn needs_signed_proposals(&self) -> bool {
+        true
+    }
+
     fn filter_message(
         &mut self,
         attacker: &mut Attacker,

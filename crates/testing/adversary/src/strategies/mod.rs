@@ -24,6 +24,7 @@ pub mod sleeper;
 pub mod slow_leader;
 pub mod slow_prover;
 pub mod small_junk;
+pub mod split_pipeline;
 pub mod split_proofs;
 pub mod starve;
 pub mod stop_reading;
@@ -65,6 +66,11 @@ pub trait Strategy: Send {
     }
 
     fn handle_tick(&mut self, _: &mut Attacker) {}
+
+    /// Whether the replica has to send each block as a message of its own, which a pipelined one is not.
+    fn needs_signed_proposals(&self) -> bool {
+        false
+    }
 
     /// The time that the replica sees.
     fn get_time(&self, attacker: &Attacker) -> Time {

@@ -10,6 +10,10 @@ use crate::attacker::Attacker;
 pub struct Withhold;
 
 impl Strategy for Withhold {
+    fn needs_signed_proposals(&self) -> bool {
+        true
+    }
+
     fn send_message(&mut self, attacker: &mut Attacker, to: Vec<ValidatorIndex>, message: Message) {
         if matches!(
             message,

@@ -23,7 +23,7 @@ struct EpochLog {
     votes: BTreeMap<Round, BlockStatement>,
     proposals: BTreeMap<(Round, Term), Block>,
     timeout_round: Round,
-    /// The highest parent of a block with this validator's vote.
+    /// The highest certified parent of a block with this validator's vote.
     locked_round: Round,
 }
 
@@ -82,7 +82,9 @@ impl VoteLog {
             Some(earlier) => earlier == vote,
             None => vote.round > signed.timeout_round,
         };
-        signed.locked_round = signed.locked_round.max(vote.parent_round);
+        if !vote.is_pipelined() {
+            signed.locked_round = signed.locked_round.max(vote.parent_round);
+        }
         let describe = || format!("validator {voter} contradicts itself with {vote:?}");
         Property::NoDoubleVote.require(is_consistent || log.is_stale, describe)
     }

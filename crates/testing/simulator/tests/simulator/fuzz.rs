@@ -7,9 +7,9 @@ use rayon::prelude::*;
 use silverbrook_adversary::Kind;
 use silverbrook_broadcast::{BroadcastMessage, PayloadKind};
 use silverbrook_fuzz::{fuzz_decoder, scale_count};
-use silverbrook_replica::Message;
+use silverbrook_replica::{BatchPayload, Message};
 use silverbrook_simulator::{Fault, Profile, Scenario, run_scenario};
-use silverbrook_types::{ChainBatch, SignedProof};
+use silverbrook_types::SignedProof;
 
 /// The values of `Message::get_name` that these runs produce.
 const MESSAGE_KIND_COUNT: usize = 40;
@@ -53,7 +53,7 @@ fn decoders_survive_mutations_of_every_kind_of_message() {
             Message::Broadcast(BroadcastMessage::Direct { topic, payload })
                 if topic.kind == PayloadKind::Batch =>
             {
-                fuzz_decoder::<ChainBatch>(&payload, CASE_COUNT);
+                fuzz_decoder::<BatchPayload>(&payload, CASE_COUNT);
             }
             Message::Broadcast(
                 BroadcastMessage::Direct { payload, .. }

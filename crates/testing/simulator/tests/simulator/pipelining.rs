@@ -42,7 +42,7 @@ fn promises_hold_through_faults_while_the_leader_is_ahead() {
 fn block_gets_no_vote_until_its_own_parent_is_certified() {
     let committee = create_committee(0, 4, Arc::default());
     let signer = Arc::new(MockSigner { index: ValidatorIndex(0), meter: Arc::default() });
-    let mut rules = SafetyRules::new(&committee, signer, Some(SafetyRecord::default()));
+    let mut rules = SafetyRules::new(&committee, 0, signer, Some(SafetyRecord::default()));
     let create_child = |parent: BlockStatement, id| Block {
         round: parent.round.next(),
         term: Term(0),

@@ -108,6 +108,11 @@ impl Colluding {
 }
 
 impl Strategy for Colluding {
+    fn needs_signed_proposals(&self) -> bool {
+        self.coalition.parameters.proposal_delay_ms + self.coalition.parameters.branch_batch_count
+            > 0
+    }
+
     fn filter_message(
         &mut self,
         attacker: &mut Attacker,

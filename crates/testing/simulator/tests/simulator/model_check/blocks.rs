@@ -1,7 +1,9 @@
 //! Every block that a leader can get a vote for, with its certificate.
 
+use std::collections::HashMap;
+
 use silverbrook_simulator::mocks::certify_by_all;
-use silverbrook_types::{Block, Committee, Lock, QuorumCertificate, Round, Term, Verified};
+use silverbrook_types::{Block, Committee, Lock, QuorumCertificate, Round, Term, Verified, encode};
 
 use crate::model_check::batches::{BatchIndex, BatchKind, BatchTree};
 use crate::model_check::model::Variant;
@@ -25,11 +27,14 @@ pub struct BlockTree {
     blocks: Vec<ModelBlock>,
     committee: Committee,
     variant: Variant,
+    /// With pipelined rounds, the index of each statement's block.
+    indices: Option<HashMap<Vec<u8>, BlockIndex>>,
 }
 
 pub struct ModelBlock {
     pub round: u64,
-    pub parent: BlockIndex,
+    /// They have one round and one tip, which is all that this block's statement says of them.
+    pub parents: Vec<BlockIndex>,
     pub children: Vec<BlockIndex>,
     /// An earlier block that is interchangeable with this one.
     pub equivalent: Option<BlockIndex>,
@@ -39,13 +44,25 @@ pub struct ModelBlock {
     pub certificate: Verified<QuorumCertificate>,
 }
 
+impl ModelBlock {
+    pub fn is_pipelined(&self) -> bool {
+        self.certificate.statement.is_pipelined()
+    }
+}
+
 impl BlockTree {
-    pub fn new(committee: &Committee, variant: Variant, tips: Tips, round_count: u64) -> Self {
-        let (round, parent, children, equivalent, tip, early_batches) = Default::default();
+    pub fn new(
+        committee: &Committee,
+        variant: Variant,
+        tips: Tips,
+        round_count: u64,
+        is_pipelined: bool,
+    ) -> Self {
+        let (round, children, equivalent, tip, early_batches) = Default::default();
         let certificate = QuorumCertificate::genesis(committee);
         let blocks = vec![ModelBlock {
             round,
-            parent,
+            parents: vec![0],
             children,
             equivalent,
             tip,
@@ -57,6 +74,7 @@ impl BlockTree {
             blocks,
             committee: committee.clone(),
             variant,
+            indices: is_pipelined.then(HashMap::new),
         };
         let extensions = tree.add_batches(tips);
         for round in 1..=round_count {
@@ -65,7 +83,10 @@ impl BlockTree {
                     Tips::NewChildren => tree.add_new_children(round, parent),
                     Tips::Tree(_) => {
                         for &tip in &extensions[tree.get_block(parent).tip] {
-                            tree.add_block(round, parent, tip, None);
+                            tree.add_block(round, parent, tip, None, false);
+                            if is_pipelined && tree.get_block(parent).round + 1 == round {
+                                tree.add_block(round, parent, tip, None, true);
+                            }
                         }
                     }
                 }
@@ -82,14 +103,30 @@ impl BlockTree {
         &self.blocks[self.blocks.partition_point(|block| block.round < round)]
     }
 
-    pub fn create_proposal(&self, round: u64, parent: BlockIndex, tip: BatchIndex) -> Block {
+    pub fn get_blocks(&self, round: u64) -> std::ops::Range<BlockIndex> {
+        let find_first = |round| self.blocks.partition_point(|block| block.round < round);
+        find_first(round) as BlockIndex..find_first(round + 1) as BlockIndex
+    }
+
+    pub fn create_proposal(
+        &self,
+        round: u64,
+        parent: BlockIndex,
+        tip: BatchIndex,
+        is_pipelined: bool,
+    ) -> Block {
         let (parent, tip) =
             (self.get_block(parent).certificate.statement, self.batches.get_id(tip));
-        Block { round: Round(round), term: Term(0), parent, tip }
+        match is_pipelined {
+            true => Block::create_pipelined(Round(round), Term(0), parent.tip, tip),
+            false => Block { round: Round(round), term: Term(0), parent, tip },
+        }
     }
 
     pub fn is_ancestor(&self, ancestor: BlockIndex, block: BlockIndex) -> bool {
-        ancestor == block || block != 0 && self.is_ancestor(ancestor, self.get_block(block).parent)
+        let mut parents = self.get_block(block).parents.iter();
+        ancestor == block
+            || ancestor < block && parents.any(|&parent| self.is_ancestor(ancestor, parent))
     }
 
     /// Returns, for each batch of `Tips::Tree`, the tips that rule O3 permits after it.
@@ -120,7 +157,7 @@ impl BlockTree {
         for equivalent in [None, Some(self.blocks.len() as BlockIndex)] {
             let tip = self.batches.add_batch(parent_tip, round, BatchKind::Valid);
             assert!(self.may_extend(parent_tip, tip));
-            self.add_block(round, parent, tip, equivalent);
+            self.add_block(round, parent, tip, equivalent, false);
         }
     }
 
@@ -130,28 +167,35 @@ impl BlockTree {
         parent: BlockIndex,
         tip: BatchIndex,
         equivalent: Option<BlockIndex>,
+        is_pipelined: bool,
     ) {
-        let statement = self.create_proposal(round, parent, tip).get_statement();
+        let statement = self.create_proposal(round, parent, tip, is_pipelined).get_statement();
+        let new_index = self.blocks.len().try_into().unwrap();
+        let indices = self.indices.as_mut();
+        let index =
+            indices.map_or(new_index, |it| *it.entry(encode(&statement)).or_insert(new_index));
+        self.blocks[usize::from(parent)].children.push(index);
+        if let Some(block) = self.blocks.get_mut(usize::from(index)) {
+            return block.parents.push(parent);
+        }
         let certificate =
             certify_by_all(&self.committee, statement).verify(&self.committee).unwrap();
         let is_early = |&index: &BatchIndex| {
             let batch = self.batches.get_batch(index);
-            let round = if self.variant == Variant::EarlyVoteInAnyRound {
-                batch.round
-            } else {
-                statement.round
+            let round = match self.variant {
+                Variant::EarlyVoteInAnyRound => batch.round,
+                Variant::EarlyVoteInLaterRound => batch.round.min(statement.round),
+                _ => statement.round,
             };
             let is_ancestor = self.variant == Variant::EarlyVoteOnAnyBranch
                 || self.batches.is_ancestor(index, tip);
             Lock { round, tip: statement.tip }.covers_batch(batch, |_| is_ancestor)
         };
         let early_batches = (1..=self.batches.count_batches()).filter(is_early).collect();
-        let (index, children) = (self.blocks.len().try_into().unwrap(), Vec::new());
-        self.blocks[usize::from(parent)].children.push(index);
         self.blocks.push(ModelBlock {
             round,
-            parent,
-            children,
+            parents: vec![parent],
+            children: Vec::new(),
             equivalent,
             tip,
             early_batches,

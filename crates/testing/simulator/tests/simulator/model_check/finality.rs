@@ -80,7 +80,7 @@ impl Finalization {
     fn load_rules(&self, validator: &Validator) -> SafetyRules {
         let headers: Vec<_> =
             validator.recovered.iter().map(|&header| self.create_header(header)).collect();
-        let mut rules = create_rules(&self.committee, Some(SafetyRecord::default()))
+        let mut rules = create_rules(&self.committee, 0, Some(SafetyRecord::default()))
             .with_signed_headers(&headers);
         for &(finalized_height, header) in &validator.signed {
             let _vote = rules

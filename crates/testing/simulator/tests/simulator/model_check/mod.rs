@@ -6,6 +6,7 @@ mod batches;
 mod blocks;
 mod finality;
 mod model;
+mod pipelined;
 mod properties;
 mod recovery;
 mod restart;
@@ -109,7 +110,7 @@ fn create_sibling_model(variant: Variant) -> Ordering {
         .in_round_order()
 }
 
-fn check_exhaustively(model: Ordering) -> impl Checker<Ordering> {
+fn check_safety(model: Ordering) -> impl Checker<Ordering> {
     let properties = model.properties();
     let checker = model.checker().threads(count_threads()).spawn_dfs().join();
     println!("{} distinct states", checker.unique_state_count());
@@ -117,6 +118,11 @@ fn check_exhaustively(model: Ordering) -> impl Checker<Ordering> {
     {
         checker.assert_no_discovery(property.name);
     }
+    checker
+}
+
+fn check_exhaustively(model: Ordering) -> impl Checker<Ordering> {
+    let checker = check_safety(model);
     checker.assert_any_discovery(COMMIT);
     checker.assert_any_discovery(EARLY_FINALITY);
     checker

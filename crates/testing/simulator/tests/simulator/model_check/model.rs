@@ -3,6 +3,7 @@
 //! certificates. A validator sends every early finality vote as soon as the rules permit it.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::sync::Arc;
 
 use silverbrook_consensus::safety::SafetyRules;
@@ -10,12 +11,13 @@ use silverbrook_simulator::mocks::{
     MockSignatureScheme, MockSigner, certify_by_all, create_committee,
 };
 use silverbrook_types::{
-    Certificate, Committee, FinalityCertificate, Round, SafetyRecord, Seal, TimeoutCertificate,
-    TimeoutStatement, ValidatorIndex, Verified,
+    BatchId, Certificate, Committee, FinalityCertificate, Round, SafetyRecord, Seal,
+    TimeoutCertificate, TimeoutStatement, ValidatorIndex, Verified,
 };
 use stateright::{Model, Property};
 
-use crate::model_check::blocks::{BlockIndex, BlockTree, Tips};
+use crate::model_check::batches::BatchIndex;
+use crate::model_check::blocks::{BlockIndex, BlockTree, ModelBlock, Tips};
 
 /// The production rules, or a planted bug.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -39,6 +41,8 @@ pub enum Variant {
     AnyDescendantTip,
     /// F2 ignores the round that a batch names.
     EarlyVoteInAnyRound,
+    /// F2 accepts the lock of any round from the one that a batch names.
+    EarlyVoteInLaterRound,
     /// F2 ignores whether the locked block orders the batch.
     EarlyVoteOnAnyBranch,
     /// An early vote leaves before its lock is durable.
@@ -47,6 +51,12 @@ pub enum Variant {
     TimeoutNotStored,
     /// S6 takes a rejoined validator's record as complete.
     CrossAfterRejoin,
+    /// S5 skips two rounds, although votes are pipelined.
+    RejoinAsIfSerial,
+    /// S4 lets a pipelined block commit its parent.
+    CommitByPipelinedBlock,
+    /// S8 does not compare the parent's tip with that of the previous vote.
+    PipelineAfterAnyVote,
 }
 
 /// What may happen to the first validator.
@@ -69,6 +79,14 @@ pub struct Ordering {
     pub faulty_count: usize,
     /// Whether a round may have votes for several blocks.
     pub may_equivocate: bool,
+    /// `P` of rule S8.
+    pub pipeline_depth: u64,
+    /// The rounds by which a timeout may lead the current one. Production uses `P`, and the lower
+    /// values add executions that fork in fewer rounds.
+    pub timeout_leads: Range<u64>,
+    pub ends_at_disk_loss: bool,
+    /// Whether [`Validator::stored_certificates`] is filled.
+    pub records_logs: bool,
     is_in_round_order: bool,
     pub committee: Committee,
     pub tree: BlockTree,
@@ -84,6 +102,7 @@ pub struct Ordering {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct ModelRecord {
     last_voted_round: u64,
+    last_voted_tip: Option<BatchId>,
     last_timeout_round: u64,
     pub high_round: u64,
     timeout_round: u64,
@@ -99,8 +118,12 @@ pub struct Validator {
     pub votes: BTreeSet<BlockIndex>,
     /// The blocks for whose batches it has sent early finality votes.
     pub locks: BTreeSet<BlockIndex>,
+    /// Its highest certified block at each of those votes. It has stored that block's batches.
+    pub stored_certificates: BTreeSet<BlockIndex>,
     /// The lowest `high_round` that it reported in each round.
-    timeouts: BTreeMap<u64, u64>,
+    pub timeouts: BTreeMap<u64, u64>,
+    /// With [`Ordering::in_round_order`]: its last vote has no use unless a pipelined one follows.
+    owes_vote: bool,
 }
 
 /// The fields after `validators`, which are the honest ones, refer to the first of them.
@@ -109,6 +132,8 @@ pub struct State {
     /// With [`Ordering::in_round_order`], the round of the last vote or timeout.
     round: u64,
     pub validators: Vec<Validator>,
+    /// The tips that the blocks of past rounds commit, if [`Ordering::reduce_history`] has replaced those.
+    pub committed_tips: BTreeSet<BatchIndex>,
     /// The highest round that a peer had reached when the disk was lost.
     pub loss_round: Option<u64>,
     backup: Option<ModelRecord>,
@@ -120,10 +145,12 @@ pub struct State {
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Action {
     Vote(BlockIndex),
+    /// Vote for the first block while the second is the highest certified one.
+    PipelinedVote(BlockIndex, BlockIndex),
     Observe(BlockIndex),
-    /// Time out in the round after this certified block, or after this timed-out round.
-    TimeOutAfterBlock(BlockIndex),
-    TimeOutAfterRound(u64),
+    /// Time out after this certified block, or after this timed-out round, as with this pipeline depth.
+    TimeOutAfterBlock(BlockIndex, u64),
+    TimeOutAfterRound(u64, u64),
     TakeBackup,
     /// The reports come at once, which is the worst case, since certificates only rise.
     LoseDisk,
@@ -133,6 +160,18 @@ pub enum Action {
 
 impl Ordering {
     pub fn new(variant: Variant, tips: Tips, validator_count: u16, round_count: u64) -> Self {
+        Self::with_pipeline_depth(variant, tips, validator_count, round_count, 0)
+    }
+
+    /// Unless `pipeline_depth` is 0, the tips must be those of a tree.
+    pub fn with_pipeline_depth(
+        variant: Variant,
+        tips: Tips,
+        validator_count: u16,
+        round_count: u64,
+        pipeline_depth: u64,
+    ) -> Self {
+        assert!(pipeline_depth == 0 || matches!(tips, Tips::Tree(_)));
         let committee = create_committee(0, validator_count, Arc::default());
         let rules_committee = match variant {
             Variant::RejoinAsIfUnanimous => create_committee(0, 3, Arc::default()),
@@ -154,8 +193,12 @@ impl Ordering {
             disk_fault: DiskFault::Loss,
             faulty_count: committee.max_faulty(),
             may_equivocate: true,
+            pipeline_depth,
+            timeout_leads: 0..pipeline_depth + 1,
+            ends_at_disk_loss: false,
+            records_logs: false,
             is_in_round_order: false,
-            tree: BlockTree::new(&committee, variant, tips, round_count),
+            tree: BlockTree::new(&committee, variant, tips, round_count, pipeline_depth > 0),
             round_count,
             rules_committee,
             next_committee: committee.create_successor(
@@ -211,6 +254,15 @@ impl Ordering {
         voted.filter(is_certified).copied().chain([0]).collect()
     }
 
+    /// `None` only for a pipelined block, or one that has no vote.
+    pub fn find_certified_parent(&self, state: &State, block: BlockIndex) -> Option<BlockIndex> {
+        let block = self.tree.get_block(block);
+        if self.pipeline_depth == 0 {
+            return Some(block.parents[0]);
+        }
+        self.list_certified(state).into_iter().find(|parent| block.parents.contains(parent))
+    }
+
     /// The number of instances of the first validator.
     fn count_instances(&self) -> usize {
         1 + usize::from(self.disk_fault == DiskFault::Twin)
@@ -224,11 +276,13 @@ impl Ordering {
     }
 
     /// The validator has sent the early votes of its lock, so the record needs none. The rules then
-    /// read only the round of the highest certificate, and any block of that round will do.
+    /// read only the round of the highest certificate, and any block of that round will do. A vote
+    /// reads more, so its action names the block.
     fn load_record(&self, record: ModelRecord) -> SafetyRecord {
         let high_timeout = self.timeouts.get(&(record.timeout_round, 0));
         SafetyRecord {
             last_voted_round: Round(record.last_voted_round),
+            last_voted_tip: record.last_voted_tip,
             last_timeout_round: Round(record.last_timeout_round),
             high_certificate: Some(
                 (*self.tree.get_any_block(record.high_round).certificate).clone(),
@@ -240,13 +294,17 @@ impl Ordering {
         }
     }
 
+    fn create_rules(&self, record: Option<SafetyRecord>) -> SafetyRules {
+        create_rules(&self.rules_committee, self.pipeline_depth, record)
+    }
+
     /// The rules after they have observed the certificate of `block`.
-    fn load_rules(&self, record: ModelRecord, block: BlockIndex) -> SafetyRules {
+    fn load_rules(&self, record: ModelRecord, block: BlockIndex, depth: u64) -> SafetyRules {
         let (mut stored, block) = (self.load_record(record), self.tree.get_block(block));
         if block.round == record.high_round {
             stored.high_certificate = Some((*block.certificate).clone());
         }
-        let mut rules = create_rules(&self.rules_committee, Some(stored));
+        let mut rules = create_rules(&self.rules_committee, depth, Some(stored));
         rules.observe_quorum(block.certificate.clone());
         rules
     }
@@ -255,14 +313,13 @@ impl Ordering {
         let (record, high_round) = (rules.record(), rules.high_certificate().statement.round.0);
         // A round up to that of the highest certificate has no effect on any rule.
         let normalize = |Round(round)| if round > high_round { round } else { 0 };
-        let is_timeout_stored = self.variant != Variant::TimeoutNotStored;
+        // A timeout also excludes the locks of late certificates.
+        let is_timeout_stored = self.variant != Variant::TimeoutNotStored
+            && record.last_timeout_round.0 + 2 * self.pipeline_depth > high_round;
         ModelRecord {
             last_voted_round: record.last_voted_round.0,
-            last_timeout_round: if is_timeout_stored {
-                normalize(record.last_timeout_round)
-            } else {
-                0
-            },
+            last_voted_tip: record.last_voted_tip,
+            last_timeout_round: if is_timeout_stored { record.last_timeout_round.0 } else { 0 },
             high_round,
             timeout_round: normalize(rules.get_timeout_round()),
             may_have_lost_later_epoch: record.may_have_lost_later_epoch
@@ -273,7 +330,7 @@ impl Ordering {
 
     fn lose_disk(&self, state: &mut State) -> SafetyRules {
         let stored = state.backup.map(|backup| self.load_record(backup));
-        let mut rules = create_rules(&self.rules_committee, stored.clone());
+        let mut rules = self.create_rules(stored.clone());
         if stored.is_some() {
             rules.start_recovery();
         }
@@ -287,9 +344,13 @@ impl Ordering {
             Some(if self.committee.max_faulty() == 0 { rules.get_round().0 } else { u64::MAX });
         (state.backup, state.is_in_next_epoch) = (None, false);
         if self.variant == Variant::RejoinAtOnce {
-            return create_rules(&self.rules_committee, Some(stored.unwrap_or_default()));
+            return self.create_rules(Some(stored.unwrap_or_default()));
         }
-        let shortfall = u64::from(self.variant == Variant::RejoinEarly);
+        let shortfall = match self.variant {
+            Variant::RejoinEarly => 1,
+            Variant::RejoinAsIfSerial => 2 * self.pipeline_depth,
+            _ => 0,
+        };
         state.validators[0].record.rejoin_round = Some(rules.get_rejoin_round().0 - shortfall);
         rules
     }
@@ -298,13 +359,54 @@ impl Ordering {
     fn enter_round(&self, state: &State, round: u64) -> Option<State> {
         let mut state = (round >= state.round).then(|| state.clone())?;
         if self.is_in_round_order && std::mem::replace(&mut state.round, round) < round {
-            let certified = BTreeSet::from_iter(self.list_certified(&state).into_iter().skip(1));
+            let mut certified =
+                BTreeSet::from_iter(self.list_certified(&state).into_iter().skip(1));
+            if self.pipeline_depth > 0 {
+                certified = self.reduce_history(&mut state, certified)?;
+            }
             for Validator { record, votes, timeouts, .. } in &mut state.validators {
-                (record.last_voted_round, record.timeout_round, *votes) = (0, 0, certified.clone());
-                timeouts.retain(|&timeout_round, _| timeout_round + 1 == round);
+                if record.last_voted_tip.is_none() || record.last_voted_round + 1 < round {
+                    (record.last_voted_round, record.last_voted_tip) = (0, None);
+                }
+                (record.timeout_round, *votes) = (0, certified.clone());
+                timeouts
+                    .retain(|&timeout_round, _| timeout_round + 1 + self.pipeline_depth >= round);
             }
         }
         Some(state)
+    }
+
+    /// Ends a pipelined round. `None` if it has a signature that only restricts its signer: a timeout
+    /// that no certificate needs, or a vote that neither a certificate nor a later vote needs.
+    /// Otherwise returns one block for each round and tip of `certified`: no rule reads more of them.
+    fn reduce_history(
+        &self,
+        state: &mut State,
+        certified: BTreeSet<BlockIndex>,
+    ) -> Option<BTreeSet<BlockIndex>> {
+        let count_timeouts = |round| {
+            state.validators.iter().filter(|other| other.timeouts.contains_key(round)).count()
+        };
+        let mut rounds = state.validators.iter().flat_map(|validator| validator.timeouts.keys());
+        if rounds.any(|round| count_timeouts(round) + self.faulty_count != self.committee.quorum())
+            || state.validators.iter().any(|validator| validator.owes_vote)
+        {
+            return None;
+        }
+        state.committed_tips = self.list_committed_tips(state);
+        let replace_block = |&index: &BlockIndex| {
+            let ModelBlock { round, tip, .. } = *self.tree.get_block(index);
+            let is_equivalent = |block: &ModelBlock| block.tip == tip && block.is_pipelined();
+            self.tree
+                .get_blocks(round)
+                .find(|&other| is_equivalent(self.tree.get_block(other)))
+                .unwrap()
+        };
+        for validator in &mut state.validators {
+            validator.owes_vote = !validator.votes.is_subset(&certified);
+            validator.locks = validator.locks.iter().map(replace_block).collect();
+        }
+        Some(certified.iter().map(replace_block).collect())
     }
 
     /// Whether the validator `index` only ever votes and times out.
@@ -313,7 +415,7 @@ impl Ordering {
             || self.disk_fault == DiskFault::None && !self.tree.batches.has_seal()
     }
 
-    fn list_proposals(&self, state: &State, certified: &BTreeSet<BlockIndex>) -> Vec<BlockIndex> {
+    fn list_votes(&self, state: &State, certified: &BTreeSet<BlockIndex>) -> Vec<Action> {
         let voted =
             BTreeSet::from_iter(state.validators.iter().flat_map(|validator| &validator.votes));
         let is_proposed = |index: &BlockIndex| {
@@ -324,8 +426,19 @@ impl Ordering {
             block.equivalent.is_none_or(|first| voted.contains(&first))
                 && (self.may_equivocate || voted.contains(index) || is_first())
         };
+        let is_pipelined = |index: &BlockIndex| self.tree.get_block(*index).is_pipelined();
         let children = certified.iter().flat_map(|&block| &self.tree.get_block(block).children);
-        children.copied().filter(is_proposed).collect()
+        let serial = children.copied().filter(|index| !is_pipelined(index) && is_proposed(index));
+        let mut actions: Vec<_> = serial.map(Action::Vote).collect();
+        for &high in certified.iter().filter(|_| self.pipeline_depth > 0) {
+            // The last of these rounds is beyond the limit of S8, which the rules have to enforce.
+            let rounds =
+                (1..=self.pipeline_depth + 2).map(|lead| self.tree.get_block(high).round + lead);
+            let blocks = rounds.flat_map(|round| self.tree.get_blocks(round));
+            let blocks = blocks.filter(|index| is_pipelined(index) && is_proposed(index));
+            actions.extend(blocks.map(|block| Action::PipelinedVote(block, high)));
+        }
+        actions
     }
 }
 
@@ -340,17 +453,25 @@ impl Model for Ordering {
     }
 
     fn actions(&self, state: &State, actions: &mut Vec<Self::Action>) {
+        if self.ends_at_disk_loss && state.loss_round.is_some() {
+            return;
+        }
         let certified = self.list_certified(state);
-        let observations = certified
-            .iter()
-            .flat_map(|&block| [Action::Observe(block), Action::TimeOutAfterBlock(block)]);
-        let votes = self.list_proposals(state, &certified).into_iter().map(Action::Vote);
-        for action in
-            votes.chain(observations).chain((1..self.round_count).map(Action::TimeOutAfterRound))
-        {
+        let observations = certified.iter().copied().map(Action::Observe);
+        let timeouts = self.timeout_leads.clone().flat_map(|lead| {
+            let after_rounds =
+                (1..self.round_count).map(move |round| Action::TimeOutAfterRound(round, lead));
+            certified
+                .iter()
+                .map(move |&block| Action::TimeOutAfterBlock(block, lead))
+                .chain(after_rounds)
+        });
+        let votes = self.list_votes(state, &certified).into_iter();
+        for action in votes.chain(observations).chain(timeouts) {
             let indexes = usize::from(state.is_in_next_epoch)..state.validators.len();
-            // A vote for a certified block only restricts its voter.
-            let is_surplus = matches!(action, Action::Vote(block) if certified.contains(&block));
+            // A vote for a certified block only restricts its voter, unless a pipelined one may follow.
+            let is_surplus = self.pipeline_depth == 0
+                && matches!(action, Action::Vote(block) if certified.contains(&block));
             let indexes = indexes.filter(|&index| !is_surplus || !self.is_interchangeable(index));
             actions.extend(indexes.map(|index| (index, action)));
         }
@@ -368,18 +489,41 @@ impl Model for Ordering {
     }
 
     fn next_state(&self, previous: &State, (index, action): Self::Action) -> Option<State> {
-        let record = previous.validators[index].record;
+        let mut record = previous.validators[index].record;
+        let get_round = |block| self.tree.get_block(block).round;
         let observed = match action {
-            Action::Vote(block) => self.tree.get_block(block).parent,
-            Action::Observe(block) if self.tree.get_block(block).round <= record.high_round => {
+            Action::Vote(block) | Action::PipelinedVote(block, _)
+                if get_round(block) < previous.round =>
+            {
                 return None;
             }
-            Action::Observe(block) | Action::TimeOutAfterBlock(block) | Action::Rejoin(block) => {
-                block
+            Action::Vote(block) => self.find_certified_parent(previous, block)?,
+            Action::PipelinedVote(block, high) => {
+                if self.variant == Variant::PipelineAfterAnyVote {
+                    let parent_tip = self.tree.get_block(block).certificate.statement.parent_tip;
+                    record.last_voted_tip = record.last_voted_tip.and(Some(parent_tip));
+                }
+                // A higher certificate than the vote needs only restricts its voter.
+                let is_needed = get_round(high) + 1 == get_round(block)
+                    || record.high_round + self.pipeline_depth + 1 < get_round(block);
+                let is_usable = get_round(high) > record.high_round && is_needed;
+                (is_usable || get_round(high) == record.high_round).then_some(high)?
             }
+            Action::Observe(block)
+                if self.pipeline_depth == 0 && get_round(block) <= record.high_round =>
+            {
+                return None;
+            }
+            Action::Observe(block)
+            | Action::TimeOutAfterBlock(block, _)
+            | Action::Rejoin(block) => block,
             _ => 0,
         };
-        let mut rules = self.load_rules(record, observed);
+        let depth = match action {
+            Action::TimeOutAfterBlock(_, lead) | Action::TimeOutAfterRound(_, lead) => lead,
+            _ => self.pipeline_depth,
+        };
+        let mut rules = self.load_rules(record, observed, depth);
         let time_out = |rules: &mut SafetyRules| {
             let TimeoutStatement { round, high_round } = rules.sign_timeout().ok()?.value.statement;
             let mut state =
@@ -389,21 +533,23 @@ impl Model for Ordering {
             Some(state)
         };
         let mut state = match action {
-            Action::Vote(block_index) => {
+            Action::Vote(block_index) | Action::PipelinedVote(block_index, _) => {
                 let block = self.tree.get_block(block_index);
+                let parent = if block.is_pipelined() { block.parents[0] } else { observed };
                 let timeout = self.find_timeout(previous, block.round - 1);
-                let timeout =
-                    timeout.filter(|_| self.tree.get_block(block.parent).round + 1 < block.round);
+                let timeout = timeout.filter(|_| get_round(parent) + 1 < block.round);
                 timeout.into_iter().for_each(|timeout| rules.observe_timeout(timeout.clone()));
-                let proposal = self.tree.create_proposal(block.round, block.parent, block.tip);
+                let proposal =
+                    self.tree.create_proposal(block.round, parent, block.tip, block.is_pipelined());
                 let _vote = rules.sign_vote(&proposal, timeout).ok()?;
                 let mut state = self.enter_round(previous, block.round)?;
                 state.validators[index].votes.insert(block_index);
+                state.validators[index].owes_vote &= !block.is_pipelined();
                 state
             }
             Action::Observe(_) => previous.clone(),
-            Action::TimeOutAfterBlock(_) => time_out(&mut rules)?,
-            Action::TimeOutAfterRound(round) => {
+            Action::TimeOutAfterBlock(..) => time_out(&mut rules)?,
+            Action::TimeOutAfterRound(round, _) => {
                 rules.observe_timeout(self.find_timeout(previous, round)?.clone());
                 time_out(&mut rules)?
             }
@@ -417,15 +563,29 @@ impl Model for Ordering {
                 rules.try_finish_recovery(Round(record.rejoin_round?)).then(|| previous.clone())?
             }
             Action::CrossSeal => {
-                let next_rules = create_rules(&self.next_committee, Some(rules.record().clone()));
+                let next_rules = create_rules(
+                    &self.next_committee,
+                    self.pipeline_depth,
+                    Some(rules.record().clone()),
+                );
                 let mut state = State { is_in_next_epoch: true, ..previous.clone() };
                 state.has_crossed[usize::from(state.loss_round.is_some())] =
                     !next_rules.record().is_recovering;
                 state
             }
         };
+        let mut may_vote_early = !self.tree.get_block(observed).early_batches.is_empty()
+            && rules.iterate_locks().any(|lock| lock.round.0 == get_round(observed));
+        if may_vote_early && self.records_logs {
+            let high_round = rules.high_certificate().statement.round.0;
+            let mut certified = self.list_certified(previous).into_iter();
+            let high = certified.find(|&block| get_round(block) == high_round)?;
+            let [lock_tip, high_tip] = [observed, high].map(|block| self.tree.get_block(block).tip);
+            may_vote_early = self.tree.batches.is_ancestor(lock_tip, high_tip);
+            state.validators[index].stored_certificates.extend(may_vote_early.then_some(high));
+        }
         let validator = &mut state.validators[index];
-        if rules.get_lock().is_some() && !self.tree.get_block(observed).early_batches.is_empty() {
+        if may_vote_early {
             validator.locks.insert(observed);
         } else if matches!(action, Action::Observe(_)) && self.is_interchangeable(index) {
             // A certificate that permits no early vote only restricts its holder.
@@ -444,7 +604,11 @@ impl Model for Ordering {
     }
 }
 
-pub fn create_rules(committee: &Committee, record: Option<SafetyRecord>) -> SafetyRules {
+pub fn create_rules(
+    committee: &Committee,
+    pipeline_depth: u64,
+    record: Option<SafetyRecord>,
+) -> SafetyRules {
     let signer = MockSigner { index: ValidatorIndex(0), meter: Arc::default() };
-    SafetyRules::new(committee, Arc::new(signer), record)
+    SafetyRules::new(committee, pipeline_depth, Arc::new(signer), record)
 }

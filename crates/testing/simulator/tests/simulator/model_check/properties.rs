@@ -7,7 +7,7 @@ use stateright::Property;
 
 use crate::model_check::batches::{BatchIndex, BatchKind};
 use crate::model_check::blocks::{BlockIndex, ModelBlock, Tips};
-use crate::model_check::model::{Ordering, State, Variant};
+use crate::model_check::model::{Ordering, State, Validator, Variant};
 
 pub const NO_FORK: &str = "committed blocks form one chain";
 pub const NO_BATCH_FORK: &str = "committed and early finalized batches form one chain";
@@ -15,10 +15,12 @@ pub const NO_ABANDONED_BATCH: &str = "every later certified block orders an earl
 pub const NO_INVALID_BATCH: &str = "no invalid batch is certified";
 pub const NO_BATCH_AFTER_SEAL: &str = "no descendant of a seal is certified";
 pub const NO_DOUBLE_VOTE: &str = "no honest validator votes twice in a round";
+pub const NO_FORGOTTEN_ROUND: &str = "a recovering validator skips every round that it has signed";
 pub const ONE_BLOCK_PER_ROUND: &str = "at most one block of a round is certified";
 pub const ONE_EMPTY_RECORD: &str = "a validator starts an epoch with an empty record at most once";
 pub const COMMIT: &str = "a block commits";
 pub const EARLY_FINALITY: &str = "a batch is finalized without a commit";
+pub const PIPELINED_FINALITY: &str = "a batch is finalized whose block's parent is not certified";
 pub const REJOIN: &str = "the wiped validator rejoins";
 pub const COMMIT_OF_SEVERAL: &str = "a block with several batches commits";
 pub const COMMIT_OF_NONE: &str = "a block without a batch commits";
@@ -67,6 +69,23 @@ impl Ordering {
                 state.loss_round.is_some() && state.validators[0].record.rejoin_round.is_none()
             }),
         ];
+        if self.pipeline_depth > 0 {
+            properties.push(Property::always(NO_FORGOTTEN_ROUND, |model: &Self, state: &State| {
+                let Validator { record, votes, locks, timeouts, .. } = &state.validators[0];
+                let rounds = votes.union(locks).map(|&block| model.tree.get_block(block).round);
+                let last_round = rounds.chain(timeouts.keys().copied()).max();
+                record.rejoin_round.is_none_or(|round| last_round <= Some(round))
+            }));
+            properties.push(Property::sometimes(PIPELINED_FINALITY, |model: &Self, state| {
+                let certified = model.list_certified(state);
+                model.list_early_finalized(state).into_values().any(|round| {
+                    certified.iter().any(|&block| {
+                        model.tree.get_block(block).round == round
+                            && model.find_certified_parent(state, block).is_none()
+                    })
+                })
+            }));
+        }
         if let Tips::Tree(_) = self.tips {
             properties.extend([
                 Property::always(NO_INVALID_BATCH, |model: &Self, state| {
@@ -107,11 +126,14 @@ impl Ordering {
     }
 
     fn list_committed(&self, state: &State) -> BTreeSet<BlockIndex> {
-        let commits_parent = |block: &&ModelBlock| {
+        let commits_parent = |&block: &BlockIndex| {
+            let block = self.tree.get_block(block);
             self.variant == Variant::CommitAcrossGap
+                || self.variant == Variant::CommitByPipelinedBlock && block.is_pipelined()
                 || find_committed_tip(&block.certificate.statement).is_some()
         };
-        self.iterate_certified(state).filter(commits_parent).map(|block| block.parent).collect()
+        let committing = self.list_certified(state).into_iter().filter(commits_parent);
+        committing.filter_map(|block| self.find_certified_parent(state, block)).collect()
     }
 
     /// The batches whose early votes make a certificate, each with the highest round that it needs.
@@ -133,9 +155,14 @@ impl Ordering {
     /// Every batch with a finality certificate is one of these or an ancestor, since the certificate
     /// has either only early votes or an honest vote for a committed batch.
     pub fn list_final(&self, state: &State) -> BTreeSet<BatchIndex> {
-        let committed =
-            self.list_committed(state).into_iter().map(|block| self.tree.get_block(block).tip);
+        let committed = self.list_committed_tips(state).into_iter();
         committed.chain(self.list_early_finalized(state).into_keys()).collect()
+    }
+
+    pub fn list_committed_tips(&self, state: &State) -> BTreeSet<BatchIndex> {
+        let blocks = self.list_committed(state).into_iter();
+        let tips = blocks.map(|block| self.tree.get_block(block).tip).filter(|&tip| tip != 0);
+        tips.chain(state.committed_tips.iter().copied()).collect()
     }
 
     /// The number of batches that each committed block other than genesis adds.
@@ -143,7 +170,7 @@ impl Ordering {
         let get_height = |block| self.tree.batches.get_height(self.tree.get_block(block).tip);
         let committed = self.list_committed(state).into_iter().filter(|&block| block != 0);
         committed.map(move |block| {
-            get_height(block).saturating_sub(get_height(self.tree.get_block(block).parent))
+            get_height(block).saturating_sub(get_height(self.tree.get_block(block).parents[0]))
         })
     }
 

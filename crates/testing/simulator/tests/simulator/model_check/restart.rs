@@ -8,6 +8,7 @@ use silverbrook_types::{ChainBatch, Epoch, FinalityHeader, OrderedBranch, Voting
 
 use crate::model_check::blocks::{BlockIndex, Tips};
 use crate::model_check::model::{DiskFault, Ordering, State, Validator, Variant};
+use crate::model_check::pipelined::{BRANCHES, get_production_depth};
 use crate::model_check::{LARGE_TREE, SIBLINGS, run_random_execution};
 
 fn list_batches(model: &Ordering, block: BlockIndex) -> Vec<Arc<ChainBatch>> {
@@ -25,14 +26,15 @@ fn collect_evidence(model: &Ordering, state: &State, validator: &Validator) -> V
     let get_block = |&block: &BlockIndex| model.tree.get_block(block);
     let mut blocks = model.list_certified(state);
     blocks.retain(|block| get_block(block).round == validator.record.high_round);
-    blocks.extend(validator.votes.iter().map(|block| get_block(block).parent));
-    blocks.extend(&validator.locks);
+    let serial_votes = validator.votes.iter().filter(|block| !get_block(block).is_pipelined());
+    blocks.extend(serial_votes.filter_map(|&block| model.find_certified_parent(state, block)));
+    blocks.extend(&validator.stored_certificates);
     let create_header = |&index| {
         let &ChainBatch { id: batch_id, height, round, .. } = model.tree.batches.get_batch(index);
         FinalityHeader { height, batch_id, round, ..*model.committee.start_header() }
     };
     let signed = validator.locks.iter().flat_map(|block| &get_block(block).early_batches);
-    let stored = validator.votes.union(&validator.locks);
+    let stored = validator.votes.union(&validator.stored_certificates);
     VotingEvidence {
         certificates: blocks
             .iter()
@@ -83,12 +85,25 @@ fn check_restarts(model: &Ordering, state: &State) -> usize {
 
 #[test]
 fn two_intact_validators_approve_some_restart_and_none_that_loses_a_saved_batch() {
-    for (tips, faulty_count) in
-        [(Tips::NewChildren, 1), (SIBLINGS, 1), (LARGE_TREE, 1), (LARGE_TREE, 0)]
-    {
-        let mut model =
-            Ordering::new(Variant::Production, tips, 4, 5).with_disk_fault(DiskFault::None);
-        model.faulty_count = faulty_count;
+    let create_model = |tips| Ordering::new(Variant::Production, tips, 4, 5);
+    for (model, faulty_count) in [
+        (create_model(Tips::NewChildren), 1),
+        (create_model(SIBLINGS), 1),
+        (create_model(LARGE_TREE), 1),
+        (create_model(LARGE_TREE), 0),
+        (
+            Ordering::with_pipeline_depth(
+                Variant::Production,
+                BRANCHES,
+                4,
+                7,
+                get_production_depth(),
+            ),
+            1,
+        ),
+    ] {
+        let mut model = model.with_disk_fault(DiskFault::None);
+        (model.faulty_count, model.records_logs) = (faulty_count, true);
         let count_refusals = |seed| {
             let mut refusal_count = 0;
             run_random_execution(&model, seed, |state| {

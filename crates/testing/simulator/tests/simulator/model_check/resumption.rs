@@ -14,6 +14,8 @@ use silverbrook_simulator::mocks::{MockSignatureScheme, MockSigner, create_commi
 use silverbrook_types::limits::RETRY_INTERVAL_MS;
 use silverbrook_types::*;
 
+use crate::model_check::pipelined::get_production_depth;
+
 /// The index of the earlier restart, which may omit a saved height.
 const SUPERSEDED: usize = 0;
 
@@ -38,6 +40,7 @@ struct Execution {
     rng: StdRng,
     /// One for each restart.
     committees: [Committee; 2],
+    pipeline_depth: u64,
     permit: RestartPermit,
     disks: BTreeMap<ValidatorIndex, Disk>,
     votes: BTreeMap<(usize, ValidatorIndex, Round), BlockStatement>,
@@ -81,7 +84,14 @@ impl Execution {
         let recovered = RecoveredState { safety: disk.record.clone(), ..RecoveredState::default() };
         let signer = Arc::new(MockSigner { index, meter: Arc::default() });
         (disk.installed == Some(restart)).then(|| {
-            Consensus::new(committee.clone(), index, signer, &recovered, self.rng.random())
+            Consensus::new(
+                committee.clone(),
+                self.pipeline_depth,
+                index,
+                signer,
+                &recovered,
+                self.rng.random(),
+            )
         })
     }
 
@@ -150,7 +160,7 @@ impl Execution {
                     messages.push((to, message));
                 }
                 Output::Aggregate(set) => {
-                    node.handle_aggregation(set.aggregate(&self.committees[restart]))
+                    node.handle_aggregation(set.aggregate(&self.committees[restart]));
                 }
                 _ => {}
             }
@@ -192,7 +202,9 @@ fn run_execution(seed: u64, validator_count: u16, permit: &RestartPermit) -> BTr
         (index, Disk { record, installed: None, has_later_height })
     });
     let (disks, permit, (votes, findings)) = (disks.collect(), permit.clone(), Default::default());
-    let mut execution = Execution { rng, committees, permit, disks, votes, findings };
+    let pipeline_depth = seed % 2 * get_production_depth();
+    let mut execution =
+        Execution { rng, committees, pipeline_depth, permit, disks, votes, findings };
     let mut restart = SUPERSEDED;
     for _ in 0..6 {
         restart ^= usize::from(execution.rng.random_ratio(1, 4));
@@ -207,7 +219,7 @@ fn run_execution(seed: u64, validator_count: u16, permit: &RestartPermit) -> BTr
 }
 
 fn collect_findings(validator_count: u16, permit: &RestartPermit) -> Vec<Finding> {
-    let seeds = (0..5000).into_par_iter();
+    let seeds = (0..10_000).into_par_iter();
     let findings = seeds.flat_map_iter(|seed| run_execution(seed, validator_count, permit));
     Vec::from_iter(findings.collect::<BTreeSet<_>>())
 }
