@@ -18,10 +18,10 @@ pub struct BatchPolicy {
     /// An estimate of the operations that fit in the preferred work. A batch with that many is full.
     full_count: usize,
     last_cut_ms: Option<u64>,
-    /// The time between the last two cuts.
+    /// The time between the last two cuts, up to two batch intervals.
     last_interval_ms: u64,
     /// The moving average of the time in which a small batch fills, or a lower bound.
-    fill_ms: u64,
+    fill_ms: Option<f64>,
     /// The time until which the batches so far have used up the rate of full ones.
     paced_until_ms: u64,
     /// The same for the rate of one batch per batch interval, at most a burst ahead.
@@ -40,7 +40,7 @@ pub struct BatchPolicy {
 struct PendingBatch {
     height: Height,
     operation_count: usize,
-    /// Whether it exceeds the preferred work.
+    /// Whether it exceeds the preferred work of a quorum that does not keep up.
     is_large: bool,
     /// Whether it is of the largest size class.
     is_largest: bool,
@@ -132,7 +132,8 @@ impl BatchPolicy {
     }
 
     pub fn record_cut(&mut self, now: Time, input: PolicyInput) {
-        self.last_interval_ms = self.last_cut_ms.map_or(0, |last_ms| now.since(last_ms));
+        let elapsed_ms = self.last_cut_ms.map_or(0, |last_ms| now.since(last_ms));
+        self.last_interval_ms = elapsed_ms.min(2 * input.settings.batch_interval_ms);
         self.last_cut_ms = Some(now.monotonic_ms);
         let interval_ms = input.settings.batch_interval_ms;
         self.interval_paced_until_ms = (self.interval_paced_until_ms.max(now.monotonic_ms)
@@ -155,9 +156,12 @@ impl BatchPolicy {
         if self.is_keeping_up() {
             let fitting_count = preferred_count.unwrap_or(operation_count) as u64;
             let sample_ms = self.last_interval_ms * fitting_count / operation_count.max(1) as u64;
-            self.fill_ms = update_delay_average(self.fill_ms, sample_ms);
+            let average_ms = self.fill_ms.get_or_insert(sample_ms as f64);
+            *average_ms +=
+                (sample_ms as f64 - *average_ms) / self.tuning.min_timely_count.max(1) as f64;
         }
-        let is_large = preferred_count.is_some_and(|count| operation_count > count);
+        let is_large =
+            !self.is_keeping_up() && preferred_count.is_some_and(|count| operation_count > count);
         self.pending.push_back(PendingBatch {
             height,
             operation_count,
@@ -228,8 +232,14 @@ impl BatchPolicy {
         let debt_ms = self.paced_until_ms.saturating_sub(now.monotonic_ms);
         let max_debt_ms = self.tuning.burst_count.saturating_sub(1) * full_interval_ms;
         let mut delay_ms = debt_ms.saturating_sub(max_debt_ms);
-        if let Some(last_ms) = self.last_cut_ms.filter(|_| !self.is_full(input.waiting_count)) {
-            let interval_ms = input.settings.batch_interval_ms.max(full_interval_ms);
+        // A load that overflows small batches would gain nothing from their rate, at the highest cost.
+        let is_overflowing = self.is_keeping_up()
+            && self.fill_ms.is_none_or(|fill_ms| fill_ms < small_batch_interval_ms as f64);
+        let min_interval_ms = match self.is_full(input.waiting_count) {
+            true => is_overflowing.then_some(input.settings.overflow_interval_ms),
+            false => Some(batch_interval_ms.max(full_interval_ms)),
+        };
+        if let Some((last_ms, interval_ms)) = self.last_cut_ms.zip(min_interval_ms) {
             delay_ms = interval_ms.saturating_sub(now.since(last_ms));
             // On a lightly loaded ledger only the mean rate of batches costs anything.
             if input.finalized_height == input.tip_height {
@@ -242,6 +252,7 @@ impl BatchPolicy {
         let burst_count =
             self.tuning.burst_count.saturating_sub(debt_ms.div_ceil(full_interval_ms));
         match delay_ms {
+            0 if is_overflowing => Permit::Now { batch_count: 1 },
             0 => Permit::Now { batch_count: (burst_count as usize).clamp(1, room_count) },
             _ => Permit::After { delay_ms },
         }
@@ -256,7 +267,7 @@ impl BatchPolicy {
         let was_keeping_up = self.is_keeping_up();
         self.timely_count = timely_count;
         if was_keeping_up && !self.is_keeping_up() {
-            (self.full_count, self.fill_ms) = (self.max_operation_count, 0);
+            self.full_count = self.max_operation_count;
         }
     }
 
@@ -305,10 +316,7 @@ impl BatchPolicy {
             return full_batch_interval_ms;
         }
         if self.is_keeping_up() {
-            // A load that overflows small batches would gain nothing from their rate, at the highest cost.
-            let Settings { small_batch_interval_ms, overflow_interval_ms, .. } = input.settings;
-            let is_overflowing = self.fill_ms < small_batch_interval_ms;
-            return if is_overflowing { overflow_interval_ms } else { small_batch_interval_ms };
+            return input.settings.small_batch_interval_ms;
         }
         // Rarer batches help a slow voter. If all votes are late, bytes are the limit, and they do not.
         let lag_limit_ms = (input.quorum_lag_ms * self.tuning.quorum_lag_percent / 100)

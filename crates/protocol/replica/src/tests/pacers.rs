@@ -73,7 +73,8 @@ fn o5_slow_voter_makes_batches_rarer_and_larger_up_to_a_limit() {
 
 /// Cuts 1,800 operations every 60 ms until 900 ms, of which a small batch holds `small_count`.
 fn cut_steadily(policy: &mut BatchPolicy, small_count: usize) {
-    for time_ms in (0..=900).step_by(60) {
+    policy.record_cut(create_time(0), create_input(1800));
+    for time_ms in (60..=900).step_by(60) {
         policy.record_cut(create_time(time_ms), create_input(1800));
         policy.record_batch(Height(0), 1800, Some(small_count));
     }
@@ -81,8 +82,8 @@ fn cut_steadily(policy: &mut BatchPolicy, small_count: usize) {
 
 #[test]
 fn o5_load_that_would_overflow_small_batches_keeps_the_interval() {
-    // Full batches start with a burst of 4, and then keep intervals of 33 or 60 ms.
-    for (small_count, expected) in [(1260, 34), (1090, 34), (860, 20)] {
+    // Small batches start with a burst of 4, and then keep an interval of 33 ms.
+    for (small_count, expected) in [(1260, 34), (1090, 34), (860, 17)] {
         let mut policy = BatchPolicy::new(&Config::default());
         finalize_batches(&mut policy, 0, 1..17, 0);
         cut_steadily(&mut policy, small_count);
