@@ -164,7 +164,7 @@ impl Node {
         membership.publish_addresses(&identity, &config.advertise);
         let access = Arc::new(AccessControl::new(&config, &identity)?);
         let head = get_finalized_head(&recovered.state);
-        let jobs = supervisor.build_pool("job", Priority::Voting, threads.get_job_count())?;
+        let jobs = supervisor.build_pool("job", Priority::Checking, threads.get_job_count())?;
         let accounts = jobs.install(|| {
             CertifiedState::restore(
                 &config.get_genesis_files(),
