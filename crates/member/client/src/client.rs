@@ -6,7 +6,7 @@ use parking_lot::{Mutex, RwLock};
 use silverbrook_hedging::FinalityDelay;
 use silverbrook_types::limits::MAX_MEMBERS;
 use silverbrook_types::{
-    Committee, EpochHistory, FinalityCertificate, FinalityHeader, GenesisDescriptor, Height,
+    Committee, Epoch, EpochHistory, FinalityCertificate, FinalityHeader, GenesisDescriptor, Height,
     ValidatorIndex,
 };
 use tokio::sync::Semaphore;
@@ -233,10 +233,7 @@ impl Client {
         certificate: FinalityCertificate,
     ) -> Result<SharedCertificate, CallError> {
         let epoch = certificate.statement.epoch;
-        if self.epochs().get_epoch(epoch).is_err() {
-            Box::pin(self.wait_for_epoch(epoch)).await?;
-        }
-        self.require_recent_epochs().await?;
+        self.require_epoch(epoch).await?;
         let verified = self.shared.certificates.verify_certificate(certificate, self.epochs());
         let verified = verified.await?;
         // The new certificate may replace the only evidence of a discarded height.
@@ -245,6 +242,14 @@ impl Client {
         }
         self.shared.suspensions.observe_certificate(&verified);
         Ok(verified)
+    }
+
+    /// Fails unless the client has `epoch`, and validators have recently confirmed its latest.
+    pub(crate) async fn require_epoch(&self, epoch: Epoch) -> Result<(), CallError> {
+        if self.epochs().get_epoch(epoch).is_err() {
+            Box::pin(self.wait_for_epoch(epoch)).await?;
+        }
+        self.require_recent_epochs().await
     }
 
     fn check_validator(&self, index: ValidatorIndex) -> Result<(), ClientError> {

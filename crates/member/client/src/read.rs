@@ -43,7 +43,8 @@ pub struct VerifiedAccountTable {
 
 impl Client {
     /// The verified header of the last height that `validator` has finalized, once that is at least
-    /// `min_height` or `wait` has passed. The call has no timeout and no failover.
+    /// `min_height` or `wait` has passed. The call has no timeout and no failover. It bypasses the
+    /// verified height and the cache of certificates, so the caller may continue after a restart of the ledger.
     pub async fn fetch_finalized_header(
         &self,
         validator: ValidatorIndex,
@@ -52,9 +53,10 @@ impl Client {
     ) -> Result<FinalityHeader, CallError> {
         let path =
             format!("{}?min_height={min_height}&wait_ms={}", paths::FINALIZED, wait.as_millis());
-        let certificate =
+        let certificate: FinalityCertificate =
             self.get_endpoint(validator).get_borsh(&path, MAX_SMALL_BODY_BYTES).await?;
-        Ok(self.verify_certificate(certificate).await?.statement)
+        self.require_epoch(certificate.statement.epoch).await?;
+        Ok(self.epochs().verify_certificate(certificate).map_err(ProofError::from)?.statement)
     }
 
     /// Returns the certificate of a validator's last finalized height, which is at least `min_height`.

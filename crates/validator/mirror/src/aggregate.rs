@@ -67,18 +67,9 @@ async fn store_aggregate(
     AuditReport { height, header_digest, .. }: AuditReport,
 ) -> Result<(), NodeError> {
     handles.finalized_head.subscribe().wait_for(|head| head.height >= height).await.ok();
+    block_in_place(|| handles.check_header(height, header_digest))?;
     if handles.has_new_timeline() {
         return Ok(());
-    }
-    if height > Height(0) {
-        let Ok(own) = block_in_place(|| handles.storage.read_certificate(height)) else {
-            return Ok(());
-        };
-        if own.statement.compute_digest() != header_digest {
-            return Err(NodeError::Halted(format!(
-                "a quorum has certified two headers at height {height}"
-            )));
-        }
     }
     block_in_place(|| handles.storage.write_aggregate(height, aggregate))?;
     handles.aggregated_height.send_modify(|known| *known = height.max(*known));

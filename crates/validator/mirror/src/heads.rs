@@ -12,6 +12,7 @@ use silverbrook_api::paths;
 use silverbrook_client::CallError;
 use silverbrook_runtime::NodeError;
 use silverbrook_types::{Height, ValidatorIndex};
+use tokio::task::block_in_place;
 use tokio::time::{sleep, sleep_until};
 
 use crate::services::Handles;
@@ -97,7 +98,11 @@ async fn fetch_height(
     wait: Duration,
 ) -> Result<Height, CallError> {
     let call = handles.validators.client.fetch_finalized_header(validator, min_height, wait);
-    let height = handles.validators.run_call(validator, wait + CALL_TIMEOUT, call).await?.height;
+    let header = handles.validators.run_call(validator, wait + CALL_TIMEOUT, call).await?;
+    handles
+        .supervisor
+        .check(block_in_place(|| handles.check_header(header.height, header.compute_digest())));
+    let height = header.height;
     handles
         .certified_height
         .send_if_modified(|known| std::mem::replace(known, height.max(*known)) < height);

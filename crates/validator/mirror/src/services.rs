@@ -17,7 +17,7 @@ use silverbrook_runtime::finalized::{
 };
 use silverbrook_runtime::supervisor::{Priority, Supervisor};
 use silverbrook_storage::{Recovered, Storage};
-use silverbrook_types::{Epoch, EpochHistory, EpochPage, Height};
+use silverbrook_types::{Digest, Epoch, EpochHistory, EpochPage, Height};
 use tokio::runtime::Handle;
 use tokio::sync::{Notify, broadcast, watch};
 use tokio::task::block_in_place;
@@ -111,6 +111,16 @@ impl Handles {
     /// Whether the validators have shown a restart of the ledger since these services started.
     pub fn has_new_timeline(&self) -> bool {
         self.validators.client.epochs().get_timeline() != self.epochs.get_timeline()
+    }
+
+    /// Fails if the store has another header at `height` than the certified one with `digest`.
+    pub fn check_header(&self, height: Height, digest: Digest) -> Result<(), NodeError> {
+        match self.storage.read_certificate(height) {
+            Ok(own) if own.statement.compute_digest() != digest && !self.has_new_timeline() => Err(
+                NodeError::Halted(format!("a quorum has certified two headers at height {height}")),
+            ),
+            _ => Ok(()),
+        }
     }
 }
 

@@ -1,6 +1,8 @@
 //! Reads without a proof, from mock validators that have pruned different heights.
 
 use std::collections::HashMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use axum::extract::Query;
@@ -177,6 +179,42 @@ async fn trusted_validator_that_is_behind_does_not_make_an_account_unknown() {
     client.discard_verified_height(LAST_HEIGHT, Height(0));
     let query = StatementQuery { to_height: Some(Height(0)), ..StatementQuery::default() };
     assert_eq!(reader.read_statement(AccountId(1), query).await.unwrap().owner, MemberIndex(1));
+}
+
+#[tokio::test]
+async fn statement_goes_to_other_validators_only_if_the_trusted_one_misses_its_health_check() {
+    for is_alive in [true, false] {
+        let (ledger, ..) = start_ledger([Behaviour::Honest; 4]).await;
+        let (mut urls, other_calls) = (Vec::new(), Arc::new(AtomicUsize::new(0)));
+        for index in 0..4 {
+            let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+            urls.push(format!("http://{}", listener.local_addr().unwrap()));
+            let other_calls = other_calls.clone();
+            let serve_slowly = async move || {
+                match index {
+                    0 if is_alive => tokio::time::sleep(Duration::from_secs(4)).await,
+                    0 => std::future::pending().await,
+                    _ => _ = other_calls.fetch_add(1, Ordering::Relaxed),
+                }
+                serve_statement(Keeps(1)).await
+            };
+            let check_health =
+                async move || if is_alive { "ok" } else { std::future::pending().await };
+            let router = Router::new()
+                .route(paths::STATEMENT, get(serve_slowly))
+                .route(paths::HEALTH, get(check_health));
+            tokio::spawn(axum::serve(listener, router).into_future());
+        }
+        let client = Client::new(ledger.genesis.clone(), &urls).unwrap();
+        let reader = HistoryReader::new(&client, Some(ValidatorIndex(0)), LONG_TIMEOUT);
+        let query = StatementQuery { to_height: Some(Height(0)), ..StatementQuery::default() };
+        let read = tokio::time::timeout(
+            Duration::from_secs(60),
+            reader.read_statement(AccountId(1), query),
+        );
+        read.await.unwrap().unwrap();
+        assert_eq!(other_calls.load(Ordering::Relaxed) == 0, is_alive);
+    }
 }
 
 #[tokio::test]

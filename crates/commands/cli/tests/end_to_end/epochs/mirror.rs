@@ -222,6 +222,7 @@ fn mirror_moves_aside_the_heights_that_a_restart_discards() {
         let page = mirror.get_json(&format!("/v1/transfers?cursor={}", cursor.as_str().unwrap()));
         assert_eq!(page["code"] == "history_discarded", !lost.is_empty(), "{page}");
         assert_eq!(has_discarded_data(&workspace), !lost.is_empty());
+        assert!(!mirror.process.read_log().contains("ERROR"), "{}", mirror.process.read_log());
     }
 }
 
@@ -258,8 +259,9 @@ fn mirror_needs_an_admitted_key_and_guards_its_own_routes() {
     let (_machine, workspace) = (lock_machine(), Workspace::new());
     let devnet = workspace.start_devnet("--accounts 8 --hosts 0.0.0.0 --only 0-3");
     let height = submit_transfer(&workspace, 0, "");
-    let url = devnet.get_field(1, "api_url").replace("http:", "https:");
-    let create = format!("access init-reader --dir auditor --url {url} --genesis-root");
+    let urls = [0, 1, 2, 3].map(|index| devnet.get_field(index, "api_url")).join(" --url ");
+    let urls = urls.replace("http:", "https:");
+    let create = format!("access init-reader --dir auditor --url {urls} --genesis-root");
     let key = workspace.expect_json(0, &format!("{create} {}", devnet.get_genesis_root()));
     let command = "mirror --profile auditor/profile.toml";
     workspace.expect_error(
