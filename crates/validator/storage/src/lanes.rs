@@ -15,7 +15,7 @@ use silverbrook_types::{
 };
 
 use crate::index::get_chain_key;
-use crate::own_log::OwnPage;
+use crate::own_log::{Links, OwnPage, find_link};
 use crate::query::compute_cost;
 use crate::{Result, Storage, StorageError};
 
@@ -57,23 +57,29 @@ impl Storage {
         query: LaneQuery,
         lane: Lane,
     ) -> Result<CertifiedPage<KeyedRequest>> {
-        self.read_chain(query, Some(lane), |finalized| {
+        let Links { keys, rows, .. } = &*self.get_open_links(query.member);
+        let open_links = match lane {
+            Lane::Keys => keys,
+            Lane::Rows => rows,
+        };
+        self.read_chain(query, Some(lane), open_links, |finalized| {
             Ok(collect_lane(finalized, query.member, lane))
         })
     }
 
     /// The certificate is `None` if the page ends at genesis.
     pub fn read_transfer_page(&self, query: LaneQuery) -> Result<CertifiedPage<FeedTransfer>> {
-        self.read_chain(query, None, |finalized| {
+        self.read_chain(query, None, &self.get_open_links(query.member).feed, |finalized| {
             Ok(finalized.collect_feed(query.member, &self.store.history.owners.read())?)
         })
     }
 
     /// Reads a key lane, or else the feed: from the own log as far as that goes, and then from the batches.
-    fn read_chain<T: BorshSerialize + BorshDeserialize + Send>(
+    fn read_chain<T: BorshSerialize + BorshDeserialize + Clone + Send + Sync>(
         &self,
         query: LaneQuery,
         lane: Option<Lane>,
+        open_links: &[LaneLink<T>],
         collect_entries: impl Fn(&FinalizedBatch) -> Result<Vec<T>> + Sync,
     ) -> Result<CertifiedPage<T>> {
         let chain = match lane {
@@ -81,7 +87,7 @@ impl Storage {
             None => ChainIndex::from_feed(query.member),
         };
         let read_batches = |query| -> Result<CertifiedPage<T>> {
-            let (page, end) = self.read_lane_page(chain, query, &collect_entries)?;
+            let (page, end) = self.read_lane_page(chain, query, open_links, &collect_entries)?;
             Ok((page, (end > Height(0)).then(|| self.read_certificate(end)).transpose()?))
         };
         let head = self.get_lane_table(query.last_height)?.get_head(chain);
@@ -119,10 +125,11 @@ impl Storage {
         Ok((page, Some(certificate)))
     }
 
-    fn read_lane_page<T: BorshSerialize + Send>(
+    fn read_lane_page<T: BorshSerialize + Clone + Send + Sync>(
         &self,
         chain: ChainIndex,
         query: LaneQuery,
+        open_links: &[LaneLink<T>],
         collect_entries: impl Fn(&FinalizedBatch) -> Result<Vec<T>> + Sync,
     ) -> Result<(LanePage<T>, Height)> {
         let mut table = self.get_lane_table(query.last_height)?;
@@ -154,6 +161,9 @@ impl Storage {
                     let count = (index / 2).min(query.entry_limit.saturating_sub(entry_count));
                     let count = count.clamp(1, MAX_READ_THREADS * MAX_BATCHES_PER_THREAD);
                     let read_link = |height| {
+                        if let Some(link) = find_link(open_links, height) {
+                            return Ok((link, 0));
+                        }
                         let finalized = self.read_batch(height)?;
                         let (timestamp_ms, entries) =
                             (finalized.header().timestamp_ms, collect_entries(&finalized)?);

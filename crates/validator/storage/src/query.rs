@@ -15,6 +15,7 @@ use silverbrook_types::{
 use crate::index::{
     View, compute_reference_key, compute_request_key, get_account_key, get_chain_key,
 };
+use crate::own_log::find_link;
 use crate::{Result, Storage, StorageError};
 
 /// A page ends early once it has read this much, in units of one decoded operation.
@@ -216,7 +217,8 @@ impl Storage {
         // The first height may hold nothing after the cursor, and one more shows that a page follows.
         let heights = view.find_heights(key, start.height.0..to_height.next().0, limit + 2)?;
         let owner = self.store.history.owners.read().get_owner(account).ok();
-        let is_selected = |entry: &FeedTransfer| is_party(&entry.transfer, account);
+        let is_selected =
+            |entry: &FeedTransfer| entry.outcome.is_payment() && is_party(&entry.transfer, account);
         let links = owner.map(|owner| self.read_own_links(owner, &heights, is_selected, limit));
         let mut links = links.transpose()?.unwrap_or_default();
         for height in heights {
@@ -292,11 +294,19 @@ impl Storage {
         for key in list_feed_keys(member, reference.as_ref()) {
             heights.extend(self.find_heights(key, first_height..=to_height, height_limit)?);
         }
+        let open_links = self.get_open_links(member);
         for height in heights {
-            let batch = self.read_batch(height)?;
-            let entries = batch.collect_feed(member, &self.store.history.owners.read())?;
-            let link = LaneLink { height, timestamp_ms: batch.header().timestamp_ms, entries };
-            if add_link(link, compute_cost(&batch)).is_break() {
+            let (link, link_cost) = match find_link(&open_links.feed, height) {
+                // With the cost of a batch, so that the page ends before `height_limit`.
+                Some(link) => (link, BATCH_COST),
+                None => {
+                    let batch = self.read_batch(height)?;
+                    let entries = batch.collect_feed(member, &self.store.history.owners.read())?;
+                    let timestamp_ms = batch.header().timestamp_ms;
+                    (LaneLink { height, timestamp_ms, entries }, compute_cost(&batch))
+                }
+            };
+            if add_link(link, link_cost).is_break() {
                 break;
             }
         }

@@ -29,6 +29,7 @@ use silverbrook_types::{Height, MemberIndex};
 pub(crate) use self::files::{keep_pages_through, merge_own_log};
 pub(crate) use self::filling::prepare_pruning;
 pub use self::filling::{RefillSummary, refill_own_log};
+pub(crate) use self::page::{Links, find_link};
 pub(crate) use self::reads::OwnPage;
 use self::segment::{Segment, SegmentName};
 pub(crate) use self::worker::{LiveLog, extend_own_log};

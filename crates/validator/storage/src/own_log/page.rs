@@ -14,7 +14,7 @@ use crate::lanes::collect_lane;
 
 /// A read takes whole pages, so they are small. Their proofs and certificate take about 2 kB.
 const MAX_PAGE_BYTES: usize = 64 << 10;
-/// Bounds the newest heights, which have no page yet and are read from their batches.
+/// Bounds the newest heights, which have no page yet and are in memory.
 const MAX_PAGE_HEIGHTS: u64 = 512;
 
 /// The frames of a page, in their stored order. A chain's frame is a [`LanePage`].
@@ -41,8 +41,8 @@ pub(super) struct PageSummary {
 }
 
 /// What some batches add to the chains of one member.
-#[derive(Default)]
-pub(super) struct Links {
+#[derive(Clone, Default)]
+pub(crate) struct Links {
     pub feed: Vec<LaneLink<FeedTransfer>>,
     pub keys: Vec<LaneLink<KeyedRequest>>,
     pub rows: Vec<LaneLink<KeyedRequest>>,
@@ -54,7 +54,7 @@ pub(super) struct OpenPage {
     first_height: u64,
     /// The head of each chain before `first_height`.
     heads: [LaneHead; 3],
-    links: Links,
+    pub links: Links,
     byte_count: usize,
     /// Of the last height.
     pub certificate: FinalityCertificate,
@@ -134,6 +134,10 @@ impl OpenPage {
         }
         Ok((summary, [encode(&feed), encode(&keys), encode(&rows), encode(&self.certificate)]))
     }
+}
+
+pub(crate) fn find_link<T: Clone>(links: &[LaneLink<T>], height: Height) -> Option<LaneLink<T>> {
+    links.binary_search_by_key(&height, |link| link.height).ok().map(|index| links[index].clone())
 }
 
 /// In the order of [`Frame`].

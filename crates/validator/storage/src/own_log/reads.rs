@@ -10,7 +10,7 @@ use silverbrook_types::{
 };
 
 use super::OwnLog;
-use super::page::Frame;
+use super::page::{Frame, find_link};
 use super::segment::{Segment, StoredPage};
 use crate::lanes::MAX_PAGE_BYTES;
 use crate::{LaneQuery, Result, Storage};
@@ -111,7 +111,7 @@ impl Storage {
     }
 
     /// The links at `heights` in the feed of `member`, with the entries that `is_selected` accepts. It omits
-    /// the heights without a page, and those after `max_count` entries have followed the first height.
+    /// the heights that the log lacks, and those after `max_count` entries have followed the first height.
     pub(crate) fn read_own_links(
         &self,
         member: MemberIndex,
@@ -121,6 +121,7 @@ impl Storage {
     ) -> Result<BTreeMap<u64, LaneLink<FeedTransfer>>> {
         let (mut links, mut count) = (BTreeMap::new(), 0);
         let Some(live) = self.get_own_log(member)? else { return Ok(links) };
+        let open_links = self.get_open_links(member);
         while let Some(&first_height) = heights.first().filter(|_| count <= max_count) {
             let read_pages = |segment: &Segment| {
                 while let Some(&height) = heights.first().filter(|_| count <= max_count)
@@ -140,6 +141,10 @@ impl Storage {
                 Ok(())
             };
             if live.log.read_segment(first_height, read_pages)?.is_none() {
+                if let Some(mut link) = find_link(&open_links.feed, Height(first_height)) {
+                    link.entries.retain(&is_selected);
+                    links.insert(first_height, link);
+                }
                 heights = &heights[1..];
             }
         }

@@ -2,6 +2,7 @@
 
 use std::collections::HashSet;
 use std::ops::{ControlFlow, Range};
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use parking_lot::Mutex;
@@ -10,7 +11,7 @@ use silverbrook_types::{Height, MemberIndex};
 use super::filling::find_replay_start;
 use super::segment::MAX_SEGMENT_HEIGHTS;
 use super::writer::LogWriter;
-use super::{OWN_INDEX_NAME, OwnLog, write_member};
+use super::{Links, OWN_INDEX_NAME, OwnLog, write_member};
 use crate::history::History;
 use crate::index::Index;
 use crate::storage::Store;
@@ -23,6 +24,8 @@ pub(crate) struct LiveLog {
     pub(super) log: OwnLog,
     /// From the look-up keys of the member's payments to their heights.
     pub(super) index: Index,
+    /// Those of the page that is still open, so that a read need not decode their batches.
+    open_links: Mutex<Arc<Links>>,
     state: Mutex<WorkerState>,
 }
 
@@ -47,7 +50,12 @@ impl Storage {
         index.prepare()?;
         log.reload_segments(&store.history)?;
         let index = Index::open(index, store.options.index_buffer_entries)?;
-        _ = store.own_log.set(LiveLog { log, index, state: Mutex::default() });
+        _ = store.own_log.set(LiveLog {
+            log,
+            index,
+            open_links: Mutex::default(),
+            state: Mutex::default(),
+        });
         Ok(())
     }
 
@@ -64,6 +72,12 @@ impl Storage {
                 ControlFlow::Break(()) => Err(StorageError::Interrupted),
             })
         })
+    }
+
+    /// Some of the newest links of `member`, if that is the own one.
+    pub(crate) fn get_open_links(&self, member: MemberIndex) -> Arc<Links> {
+        let live = self.store.own_log.get().filter(|live| live.log.member == member);
+        live.map(|live| live.open_links.lock().clone()).unwrap_or_default()
     }
 
     /// The own log, if it is that of `member`.
@@ -115,6 +129,9 @@ impl LiveLog {
         let heights = writer.next_height..stored.end.min(writer.next_height + MAX_STEP_BATCHES);
         for height in heights.clone() {
             writer.append_batch(&self.log, &history.read_batch(Height(height))?)?;
+        }
+        if !heights.is_empty() {
+            *self.open_links.lock() = Arc::new(writer.copy_open_links());
         }
         Ok(!heights.is_empty())
     }

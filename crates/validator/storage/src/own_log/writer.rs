@@ -5,7 +5,7 @@ use std::sync::Arc;
 use silverbrook_types::{AccountOwners, FinalizedBatch, LaneTable};
 
 use super::OwnLog;
-use super::page::OpenPage;
+use super::page::{Links, OpenPage};
 use super::segment::SegmentWriter;
 use crate::Result;
 
@@ -72,6 +72,11 @@ impl LogWriter {
             true => self.seal_segment(log),
             false => Ok(()),
         }
+    }
+
+    /// The links that have no closed page yet.
+    pub fn copy_open_links(&self) -> Links {
+        self.page.as_ref().map(|page| page.links.clone()).unwrap_or_default()
     }
 
     /// Makes all appended batches durable.

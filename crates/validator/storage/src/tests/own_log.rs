@@ -277,7 +277,7 @@ fn restart_discards_only_the_later_pages() {
 }
 
 #[test]
-fn statement_of_an_own_account_needs_no_batch_that_has_a_page() {
+fn statement_of_an_own_account_needs_no_batch() {
     let ledger = Ledger::generate_with_owner_check(600, 8);
     let directory = ledger.init();
     let (storage, _) = ledger.open(directory.path());
@@ -292,7 +292,7 @@ fn statement_of_an_own_account_needs_no_batch_that_has_a_page() {
         }
     };
     check_all();
-    storage.store.history.log.exclude_heights(1..100);
+    storage.store.history.log.exclude_heights(1..600);
     check_all();
     assert!(check_statement(&ledger, &storage, create_query(1, 1, 600, 40)).is_err());
 }
