@@ -234,6 +234,7 @@ fn print_members(session: &Session) -> anyhow::Result<()> {
             "index": index,
             "name": record.name,
             "is_frozen": record.is_frozen,
+            "is_archivist": record.is_archivist,
             "admin_key": record.admin_key,
             "admin_key_notice": record.admin_key_notice,
             "transfer_key": record.transfer_key,

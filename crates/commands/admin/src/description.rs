@@ -132,6 +132,16 @@ fn describe_action(
             "End grant {grant_id} of member {}. If it is a lock, its grantee loses that collateral.",
             grant_id.get_owner()
         ),
+        Action::SetArchivist { member, is_archivist: true } => format!(
+            "Name {} an archivist, which must keep archives of all heights. With three archivists or \
+             more, the validators without archives delete the old heights that more than two thirds \
+             of them have archived.",
+            name_member(*member)
+        ),
+        Action::SetArchivist { member, is_archivist: false } => format!(
+            "Release {} as an archivist. Confirm first that the others' archives are complete.",
+            name_member(*member)
+        ),
         Action::SetSetting { setting, value } => {
             format!("Set {setting} to {value} on every validator.")
         }

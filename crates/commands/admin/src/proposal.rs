@@ -55,6 +55,12 @@ struct ActionArguments {
     /// Withdraw the quorum's replacement of a member's admin key, before that key is installed
     #[arg(long, value_name = "INDEX")]
     cancel_admin_key: Vec<MemberIndex>,
+    /// Let the validators without archives rely on this member's, once there are three such archivists
+    #[arg(long, value_name = "INDEX")]
+    add_archivist: Vec<MemberIndex>,
+    /// Stop relying on this member's archives
+    #[arg(long, value_name = "INDEX")]
+    remove_archivist: Vec<MemberIndex>,
     /// End a grant, also a locked one
     #[arg(long, value_name = "HEX")]
     end_grant: Vec<GrantId>,
@@ -117,6 +123,12 @@ impl ActionArguments {
             self.freeze.into_iter().map(|member| Action::SetFrozen { member, is_frozen: true }),
             self.unfreeze.into_iter().map(|member| Action::SetFrozen { member, is_frozen: false }),
             self.cancel_admin_key.into_iter().map(|member| Action::CancelAdminKey { member }),
+            self.add_archivist
+                .into_iter()
+                .map(|member| Action::SetArchivist { member, is_archivist: true }),
+            self.remove_archivist
+                .into_iter()
+                .map(|member| Action::SetArchivist { member, is_archivist: false }),
             self.end_grant.into_iter().map(|grant_id| Action::EndGrant { grant_id }),
             self.set_quota.into_iter().map(Action::SetQuota),
             self.set.into_iter().map(|(setting, value)| Action::SetSetting { setting, value }),

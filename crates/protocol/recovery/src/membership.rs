@@ -141,6 +141,7 @@ fn is_undone(action: &Action, record: &MemberRecord, known: &MemberRecord) -> bo
         | Action::AddMember(_)
         | Action::SetQuota(_)
         | Action::EndGrant { .. }
+        | Action::SetArchivist { .. }
         | Action::SetSetting { .. }
         | Action::SetRulesVersion { .. }
         | Action::SwitchCircuit

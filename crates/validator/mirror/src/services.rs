@@ -193,6 +193,8 @@ fn start_threads(
         storage: storage.clone(),
         request_heartbeat: Box::new(move || source.request_heartbeat()),
         archive_requests,
+        validator: None,
+        attested_heights: crossbeam_channel::never(),
         read_store: read_store.clone(),
     }))?;
     let source = handles.clone();

@@ -40,6 +40,8 @@ const MAX_PROOF_BY_PROOF_HEIGHTS: u64 = 256;
 const REBUILD_TIMEOUT: Duration = Duration::from_secs(60);
 /// A peer may send this many responses without a new request.
 const MAX_EXPECTED_RESPONSES: u8 = 2;
+/// Peers are connected by then.
+const FIRST_ATTESTATION_DELAY: Duration = Duration::from_secs(60);
 const BACKFILL_INTERVAL: Duration = Duration::from_secs(1);
 /// After rounds without progress: while there is a gap, and while only pruned heights are absent.
 const MAX_GAP_RETRY_DELAY: Duration = Duration::from_secs(8);
@@ -59,6 +61,8 @@ pub(crate) struct Handles {
     pub read_store: Arc<ReadStore>,
     pub finalized_head: watch::Sender<FinalizedHead>,
     pub aggregated_height: watch::Sender<Height>,
+    /// Leads to the pruner.
+    pub attested_heights: Sender<Height>,
     pub started_at: Instant,
 }
 
@@ -163,6 +167,8 @@ impl Shared {
         let (mut last_round_at, mut last_absent) = (Instant::now(), [Vec::new(), Vec::new()]);
         let mut peer_wait = PeerWait::new(Instant::now());
         let mut quota_repair = QuotaRepair::default();
+        let archive_interval = self.handles.config.storage.get_archive_interval();
+        let mut attest_at = Instant::now() + archive_interval.min(FIRST_ATTESTATION_DELAY);
         loop {
             let is_sync_requested = select_biased! {
                 recv(self.handles.supervisor.get_stop_receiver()) -> _ => return Ok(()),
@@ -182,6 +188,10 @@ impl Shared {
                 retry_factor =
                     if result.is_ok() { 1 } else { MAX_RETRY_FACTOR.min(2 * retry_factor) };
                 delay = Duration::ZERO;
+                result
+            } else if attest_at <= Instant::now() {
+                let result = self.ask_archivists();
+                attest_at = Instant::now() + archive_interval;
                 result
             } else if quota_repair.is_due(self.list_seals_without_quotas()) {
                 self.repair_quotas(&mut quota_repair, sync_signals)
@@ -343,6 +353,26 @@ impl Shared {
             return Err(SyncError::Unavailable(heights));
         } else if had_gaps {
             tracing::info!("backfill finished: the history is whole");
+        }
+        Ok(())
+    }
+
+    /// A validator with `archive_dir` relies only on that. An archivist without one never prunes.
+    fn ask_archivists(&self) -> Result<(), SyncError> {
+        let Handles { config, identity, metrics, attested_heights, .. } = &*self.handles;
+        let archivists = identity.epochs.get_latest().descriptor.list_archivists();
+        if config.storage.archive_dir.is_some() || archivists.is_empty() {
+            return Ok(());
+        } else if archivists.contains(&identity.index) {
+            tracing::error!(
+                "storage maintenance failed: this validator is an archivist; set archive_dir"
+            );
+            metrics.maintenance_failures.inc();
+            return Ok(());
+        }
+        match self.run_with_client(1, |client| client.find_attested_height(&archivists))? {
+            Some(height) => _ = attested_heights.try_send(height),
+            None => tracing::warn!("too few archivists hold all heights, so nothing is pruned now"),
         }
         Ok(())
     }

@@ -126,11 +126,14 @@ pub(crate) fn start_services(resources: Resources) -> Result<(), NodeError> {
         driver: driver.clone(),
     }))?;
 
+    let (attested_sender, attested_heights) = crossbeam_channel::bounded(1);
     let heartbeat_driver = driver.clone();
     start_maintenance(&Arc::new(maintenance::Handles {
         request_heartbeat: Box::new(move || heartbeat_driver.request_heartbeat()),
         metrics: metrics.clone(),
         config: config.storage.clone(),
+        validator: Some(identity.index),
+        attested_heights,
         archive_requests: crossbeam_channel::never(),
         data_dir: config.data_dir.clone(),
         epochs: identity.epochs.clone(),
@@ -159,6 +162,7 @@ pub(crate) fn start_services(resources: Resources) -> Result<(), NodeError> {
     }))?;
 
     let handles = Arc::new(state_sync::Handles {
+        attested_heights: attested_sender,
         proof_system: resources.factory.proof_system.clone(),
         config: config.clone(),
         identity: identity.clone(),

@@ -2,6 +2,7 @@
 
 use std::num::{NonZeroU32, NonZeroU64};
 use std::path::PathBuf;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use silverbrook_runtime::NodeError;
@@ -24,7 +25,7 @@ pub struct StorageConfig {
     /// If set, the validator adds its new history to the archives in this directory.
     pub archive_dir: Option<PathBuf>,
     pub archive_interval_seconds: NonZeroU32,
-    /// Younger history is never pruned.
+    /// Younger history is never pruned. Without `archive_dir`, older history is once archivists hold it.
     pub min_history_days: Option<u16>,
     /// If set, older history is pruned once it is in `archive_dir`.
     pub max_history_days: Option<u16>,
@@ -41,6 +42,10 @@ impl StorageConfig {
             prepare_worker: || Priority::Background.apply_to_thread(),
             ..defaults
         }
+    }
+
+    pub fn get_archive_interval(&self) -> Duration {
+        Duration::from_secs(self.archive_interval_seconds.get().into())
     }
 
     /// The policy of scheduled pruning, at the current time.

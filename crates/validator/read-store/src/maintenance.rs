@@ -10,10 +10,10 @@ use silverbrook_runtime::NodeError;
 use silverbrook_runtime::metrics::Metrics;
 use silverbrook_runtime::supervisor::{Priority, Supervisor};
 use silverbrook_storage::{
-    Storage, StorageError, adopt_archive_directory, extend_archives, find_archived_opening,
-    prune_history,
+    PrunePolicy, Storage, StorageError, adopt_archive_directory, extend_archive_claim,
+    extend_archives, find_archived_opening, prune_attested_history, prune_history,
 };
-use silverbrook_types::EpochHistory;
+use silverbrook_types::{EpochHistory, Height, ValidatorIndex};
 
 use crate::archive_worker::ArchiveWorker;
 use crate::{ReadStore, StorageConfig};
@@ -40,6 +40,10 @@ pub struct Handles {
     pub request_heartbeat: Box<dyn Fn() + Send + Sync>,
     /// Each has the archives extended early. It must stay open until the node stops.
     pub archive_requests: Receiver<()>,
+    /// `None` for a mirror.
+    pub validator: Option<ValidatorIndex>,
+    /// The heights through which the archivists hold this history.
+    pub attested_heights: Receiver<Height>,
     pub read_store: Arc<ReadStore>,
 }
 
@@ -70,8 +74,11 @@ pub fn start_maintenance(handles: &Arc<Handles>) -> Result<(), NodeError> {
         shared.storage.maintain_balance_tables(size.unwrap_or_default(), get_current, &progress)
     })?;
     let (config, shared) = (&handles.config, handles.clone());
-    let Some(directory) = config.archive_dir.clone() else { return Ok(()) };
-    let interval = Duration::from_secs(config.archive_interval_seconds.get().into());
+    let interval = config.get_archive_interval();
+    let Some(directory) = config.archive_dir.clone() else {
+        let prune = move |supervisor: &_| prune_attested(&shared, supervisor);
+        return spawn_periodic_task(handles, "pruner", (interval, never()), prune);
+    };
     let failures = handles.metrics.maintenance_failures.clone();
     let worker = ArchiveWorker::start(&handles.supervisor, ARCHIVE_STALL_TIMEOUT, failures)?;
     spawn_periodic_task(
@@ -80,7 +87,9 @@ pub fn start_maintenance(handles: &Arc<Handles>) -> Result<(), NodeError> {
         (interval, handles.archive_requests.clone()),
         move |_| {
             let archived = archive_history(&shared, &worker, &directory);
-            archived.and(derive_archived_quotas(&shared, &worker, &directory))
+            archived
+                .and(renew_archive_claim(&shared, &worker, &directory))
+                .and(derive_archived_quotas(&shared, &worker, &directory))
         },
     )
 }
@@ -151,7 +160,18 @@ fn archive_history(
     let (data_dir, chain, archives) = copy_inputs();
     let exported =
         worker.run_task(move |progress| extend_archives(&data_dir, &chain, &archives, progress));
-    let mut policy = config.create_prune_policy();
+    let policy = adjust_policy(handles, config.create_prune_policy())?;
+    let (data_dir, chain, archives) = copy_inputs();
+    let pruned = worker
+        .run_task(move |progress| prune_history(&data_dir, &chain, &archives, policy, progress));
+    let (new_archives, pruned) = (exported?.archives.len(), pruned?);
+    if new_archives > 0 || pruned.pruned_heights > 0 {
+        tracing::info!(new_archives, first_height = %pruned.first_height, limited_by = ?pruned.limited_by, "archived the history");
+    }
+    Ok(())
+}
+
+fn adjust_policy(handles: &Handles, mut policy: PrunePolicy) -> Result<PrunePolicy, StorageError> {
     // Ages count back from the newest batch, so an idle ledger needs an empty one for the next run.
     let newest = handles.storage.read_certificate(handles.storage.get_finalized_height());
     if policy.max_age_days.is_some()
@@ -162,12 +182,47 @@ fn archive_history(
     if handles.storage.is_pruning_deferred(policy.now_ms)? {
         (policy.max_age_days, policy.max_bytes) = (None, None);
     }
-    let (data_dir, chain, archives) = copy_inputs();
-    let pruned = worker
-        .run_task(move |progress| prune_history(&data_dir, &chain, &archives, policy, progress));
-    let (new_archives, pruned) = (exported?.archives.len(), pruned?);
-    if new_archives > 0 || pruned.pruned_heights > 0 {
-        tracing::info!(new_archives, first_height = %pruned.first_height, limited_by = ?pruned.limited_by, "archived the history");
+    Ok(policy)
+}
+
+/// An archivist withdraws its claim unless its archives can be listed and verified now.
+fn renew_archive_claim(
+    handles: &Handles,
+    worker: &ArchiveWorker,
+    archive_directory: &Path,
+) -> Result<(), StorageError> {
+    let (storage, latest) = (&handles.storage, handles.epochs.get_latest());
+    storage.set_archive_claim(None);
+    if !handles.validator.is_some_and(|own| latest.descriptor.list_archivists().contains(&own)) {
+        return Ok(());
+    }
+    let (archives, chain) =
+        (archive_directory.to_owned(), handles.epochs.copy_through(latest.epoch()));
+    let claim =
+        worker.run_task(move |progress| extend_archive_claim(&archives, &chain, progress))?;
+    if claim.height.next() < storage.find_first_unpruned() {
+        let height = claim.height.next();
+        return Err(StorageError::Unarchived { height, path: archive_directory.to_owned() });
+    }
+    storage.set_archive_claim(Some(claim));
+    Ok(())
+}
+
+/// Prunes a validator without `archive_dir` to its minimum age, as far as the archivists have attested.
+fn prune_attested(handles: &Handles, supervisor: &Supervisor) -> Result<(), StorageError> {
+    while let Some(attested_height) = supervisor.receive(&handles.attested_heights) {
+        let policy = handles.config.create_prune_policy();
+        let policy = adjust_policy(
+            handles,
+            PrunePolicy { max_age_days: Some(policy.min_age_days), ..policy },
+        )?;
+        let chain = handles.epochs.copy_through(handles.epochs.get_latest().epoch());
+        let progress = |_| check_stop(supervisor);
+        let pruned =
+            prune_attested_history(&handles.data_dir, &chain, attested_height, policy, &progress)?;
+        if pruned.pruned_heights > 0 {
+            tracing::info!(first_height = %pruned.first_height, %attested_height, "pruned the history that the archivists hold");
+        }
     }
     Ok(())
 }

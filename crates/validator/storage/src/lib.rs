@@ -6,13 +6,15 @@
 //!   yields no safety record, never an older one. Only [`Storage::init`] and an approved restart
 //!   create an empty one.
 //! - Damaged history is reported as missing, never as absent, until peers supply it again.
-//! - History is deleted only after an archive of it was verified. A backup never loses a height.
+//! - History is deleted only after an archive of it was verified, here or by the archivists.
+//!   A backup never loses a height.
 //! - The own member's feed and key lanes are never deleted.
 //! - Indexes are derived from the history in the background. No append waits for them or for a read.
 //!
 //! `crates/ledger/types/README.md` describes the files.
 
 mod archive;
+mod archive_claim;
 mod archive_directory;
 mod archive_series;
 mod backup;
@@ -53,6 +55,7 @@ mod workers;
 pub use archive::{
     ArchiveDefect, ArchiveReader, ArchiveSummary, Progress, export_archive, verify_archive,
 };
+pub use archive_claim::{ArchiveClaim, extend_archive_claim};
 pub use archive_directory::{
     adopt_archive_directory, check_archive_directory, initialize_archive_directory,
     read_archive_chains,
@@ -70,7 +73,10 @@ pub use history::StagedHistory;
 pub use history_files::HistoryFiles;
 pub use lanes::{CertifiedPage, LaneQuery};
 pub use own_log::{RefillSummary, refill_own_log};
-pub use pruning::{DEFAULT_MIN_HISTORY_DAYS, PruneLimit, PrunePolicy, PruneSummary, prune_history};
+pub use pruning::{
+    DEFAULT_MIN_HISTORY_DAYS, PruneLimit, PrunePolicy, PruneSummary, prune_attested_history,
+    prune_history,
+};
 pub use query::*;
 pub use quotas::ReplacedQuotas;
 pub use recovery::Recovered;

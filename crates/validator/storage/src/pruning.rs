@@ -63,6 +63,12 @@ pub enum PruneLimit {
     OwnLog,
 }
 
+/// Where the heights survive that are pruned.
+enum Copies<'a> {
+    Local(&'a Path),
+    Attested(Height),
+}
+
 /// Deletes the history that `policy` selects and `archives` hold, after verifying them. `archives`
 /// is a file or a directory. It keeps what a restart and a peer's state sync need: all from the
 /// deduplication window of the newest snapshot under the aggregate. It first completes the own log.
@@ -70,6 +76,34 @@ pub fn prune_history(
     data_directory: &Path,
     epochs: &EpochHistory,
     archives: &Path,
+    policy: PrunePolicy,
+    progress: Progress,
+) -> Result<PruneSummary> {
+    prune_copied_history(data_directory, epochs, Copies::Local(archives), policy, progress)
+}
+
+/// Like [`prune_history`], for a validator without archives. Enough archivists have claimed verified
+/// archives of this history through `attested_height`.
+pub fn prune_attested_history(
+    data_directory: &Path,
+    epochs: &EpochHistory,
+    attested_height: Height,
+    policy: PrunePolicy,
+    progress: Progress,
+) -> Result<PruneSummary> {
+    prune_copied_history(
+        data_directory,
+        epochs,
+        Copies::Attested(attested_height),
+        policy,
+        progress,
+    )
+}
+
+fn prune_copied_history(
+    data_directory: &Path,
+    epochs: &EpochHistory,
+    copies: Copies,
     policy: PrunePolicy,
     progress: Progress,
 ) -> Result<PruneSummary> {
@@ -100,10 +134,17 @@ pub fn prune_history(
         limits.into_iter().min_by_key(|&(height, _)| height).expect("the array is not empty");
 
     let mut archived = RangeSet::new();
-    for (path, heights) in list_archives(archives, epochs)? {
+    let (archives, files) = match copies {
+        Copies::Local(path) => (Some(path), list_archives(path, epochs)?),
+        Copies::Attested(height) => {
+            archived.extend(Some(1..height.next().0).filter(|heights| !heights.is_empty()));
+            (None, Vec::new())
+        }
+    };
+    for (path, heights) in files {
         let prunable = heights.start.max(previous_height).0..heights.end.min(limit).0;
         // A single file is always checked, because the caller may rely on the result.
-        if archived.gaps(&prunable).next().is_some() || !archives.is_dir() {
+        if archived.gaps(&prunable).next().is_some() || archives.is_some_and(|it| !it.is_dir()) {
             verify_archive_of(&history, epochs, &path, progress)?;
             archived.insert(heights.start.0..heights.end.0);
         }

@@ -29,7 +29,7 @@ use crate::snapshot::{SNAPSHOTS_NAME, Snapshots};
 use crate::voting_log::{self, VotingLog, VotingState};
 use crate::watermark::{HistoryWatermark, is_watermark_lost};
 use crate::workers::Workers;
-use crate::{Recovered, Result, Snapshot, SnapshotChunk, StorageError};
+use crate::{ArchiveClaim, Recovered, Result, Snapshot, SnapshotChunk, StorageError};
 
 /// A file whose header names the format version and the ledger.
 pub(crate) const MARKER_NAME: &str = "ledger";
@@ -85,6 +85,7 @@ pub(crate) struct Store {
     pub lookup_cache: BatchCache,
     pub lane_tables: TableCache,
     pub aggregate: AggregateCache,
+    pub archive_claim: Mutex<Option<ArchiveClaim>>,
     pub voting_log: Mutex<VotingLog>,
     /// Held while the epoch chain is written.
     pub writing_epochs: Mutex<()>,
@@ -172,6 +173,7 @@ impl Storage {
             lookup_cache: BatchCache::new(),
             lane_tables: TableCache::default(),
             aggregate: AggregateCache::load(&root)?,
+            archive_claim: Mutex::default(),
             voting_log: Mutex::new(voting_log),
             writing_epochs: Mutex::new(()),
             finalizing: Mutex::new(watermark),

@@ -5,6 +5,7 @@
 //! Invariant: peers are believed only as far as certificates and the aggregate show, so a lying, slow
 //! or silent one costs time and nothing else.
 
+mod archivists;
 mod backfill;
 mod batches;
 mod client;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use silverbrook_storage::{SnapshotChunk, StorageError};
+use silverbrook_storage::{ArchiveClaim, SnapshotChunk, StorageError};
 use silverbrook_types::{FinalityCertificate, Height, SignedProof, ValidatorIndex};
 
 /// A response with batches ends with the first batch that takes it past this size.
@@ -31,6 +31,7 @@ pub enum Request {
     Inventory,
     Proof { height: Height },
     Quotas { height: Height },
+    ArchiveClaim,
 }
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -52,6 +53,8 @@ pub enum Response {
     Proof(Arc<SignedProof>),
     /// Those that the first seal above the requested height has replaced.
     Quotas(Vec<u32>),
+    /// The link authenticates its sender.
+    ArchiveClaim(ArchiveClaim),
 }
 
 /// A peer's unverified account of its history.

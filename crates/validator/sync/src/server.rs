@@ -71,6 +71,7 @@ pub fn answer_request(storage: &Storage, epochs: &EpochHistory, request: Request
         Request::Quotas { height } => storage
             .read_replaced_quotas(epochs, height)
             .map(|replaced| Some(Response::Quotas(replaced.quotas))),
+        Request::ArchiveClaim => Ok(storage.get_archive_claim().map(Response::ArchiveClaim)),
         Request::Inventory => Ok(Some(build_inventory(storage))),
     };
     let response = response.inspect_err(|error| tracing::debug!(%error, ?request, "refusing"));

@@ -1,5 +1,6 @@
 //! Syncs one store from another through peers that answer from it, honestly or not.
 
+mod archivists;
 mod backfill;
 mod fuzz;
 mod grants;

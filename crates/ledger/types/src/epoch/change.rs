@@ -135,6 +135,12 @@ pub enum Action {
     EndGrant {
         grant_id: GrantId,
     },
+    /// An archivist keeps archives of all heights, on which the other validators rely when they prune.
+    /// It needs rules version 2.
+    SetArchivist {
+        member: MemberIndex,
+        is_archivist: bool,
+    },
 }
 
 /// Sets the number of accounts that `member` may still open.
@@ -247,7 +253,7 @@ impl ChangeProposal {
 }
 
 impl Action {
-    /// The existing member that the action changes.
+    /// The existing member whose keys, status or quota the action changes.
     pub fn get_member(&self) -> Option<MemberIndex> {
         match *self {
             Self::SetTransferKey { member, .. }
@@ -261,6 +267,7 @@ impl Action {
             | Self::SetQuota(QuotaChange { member, .. }) => Some(member),
             Self::AddMember(_)
             | Self::EndGrant { .. }
+            | Self::SetArchivist { .. }
             | Self::SetSetting { .. }
             | Self::SetRulesVersion { .. }
             | Self::SwitchCircuit

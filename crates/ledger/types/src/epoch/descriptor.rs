@@ -19,6 +19,7 @@ const KEY_CHANGE_INTERVAL_MS: u64 = 10_000;
 /// The unused changes that all members together can accumulate, and the least share of one.
 const TOTAL_KEY_CHANGE_BURST: u64 = 256;
 const MIN_KEY_CHANGE_BURST: u64 = 4;
+const ARCHIVIST_RULES_VERSION: u16 = 2;
 
 /// It follows from genesis and the seals, so it is never stored or signed.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -46,6 +47,7 @@ pub struct MemberRecord {
     /// `None` once removed.
     pub validator_key: Option<ValidatorPublicKey>,
     pub is_frozen: bool,
+    pub is_archivist: bool,
     pub admin_key_notice: Option<AdminKeyNotice>,
     /// The number of changes that the member has approved alone, or that have [`Action::UseSequence`].
     pub sequence: u32,
@@ -125,6 +127,12 @@ impl EpochDescriptor {
     ) -> impl Iterator<Item = (ValidatorIndex, &ValidatorPublicKey)> {
         self.iterate_members()
             .filter_map(|(member, record)| Some((member.into(), record.validator_key.as_ref()?)))
+    }
+
+    /// The archivists that still run a validator.
+    pub fn list_archivists(&self) -> Vec<ValidatorIndex> {
+        let validators = self.iterate_validators().map(|(validator, _)| validator);
+        validators.filter(|validator| self.members[validator.as_usize()].is_archivist).collect()
     }
 
     /// The sequence number of the next change of `authority`.
@@ -285,6 +293,17 @@ impl EpochDescriptor {
                 let required = Operation::EndGrant(grant_id).get_rules_version();
                 let rules = Rules::find(self.rules_version);
                 rules.and_then(|rules| rules.check_active(required)).map_err(ChangeError::Rules)?;
+            }
+            Action::SetArchivist { member, is_archivist } => {
+                let rules = Rules::find(self.rules_version);
+                rules
+                    .and_then(|rules| rules.check_active(ARCHIVIST_RULES_VERSION))
+                    .map_err(ChangeError::Rules)?;
+                let record = self.get_member_mut(member)?;
+                if is_archivist && record.validator_key.is_none() {
+                    return Err(ChangeError::NoValidator(member));
+                }
+                record.is_archivist = is_archivist;
             }
             Action::SetSetting { setting, value } => {
                 if !setting.get_range().contains(&value) {

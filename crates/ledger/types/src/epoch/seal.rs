@@ -81,6 +81,7 @@ impl Seal {
             | Action::EndGrant { .. }
             | Action::SetQuota(_) => true,
             Action::SetSetting { .. }
+            | Action::SetArchivist { .. }
             | Action::SetRulesVersion { .. }
             | Action::SwitchCircuit
             | Action::BindSignatures { .. }

@@ -176,6 +176,7 @@ impl TableUpdate<'_> {
             | Action::AddMember(_)
             | Action::RemoveMember { .. }
             | Action::SetQuota(_)
+            | Action::SetArchivist { .. }
             | Action::SetSetting { .. }
             | Action::SetRulesVersion { .. }
             | Action::SwitchCircuit

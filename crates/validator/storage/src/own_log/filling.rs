@@ -38,7 +38,7 @@ pub fn refill_own_log(
     let end = find_checkpoint_from(&history, history.find_first_unpruned().0)?;
     log.verify_segments(1..end, |_| report_progress(progress, Height(0)))?;
     let missing_count = count_heights(log.list_gaps(1..end));
-    log.fill_gaps(&history, (epochs, archives), 1..end, progress)?;
+    log.fill_gaps(&history, (epochs, Some(archives)), 1..end, progress)?;
     match log.list_gaps(1..end).first() {
         None => Ok(RefillSummary { refilled_heights: missing_count }),
         Some(gap) => Err(StorageError::IncompleteOwnLog {
@@ -53,7 +53,7 @@ pub fn refill_own_log(
 /// member is unknown or the disk is full.
 pub(crate) fn prepare_pruning(
     history: &History,
-    (epochs, archives): (&EpochHistory, &Path),
+    (epochs, archives): (&EpochHistory, Option<&Path>),
     first_height: Height,
     progress: Progress,
 ) -> Result<Height> {
@@ -101,7 +101,7 @@ impl OwnLog {
     fn fill_gaps(
         &self,
         history: &History,
-        archives: (&EpochHistory, &Path),
+        (epochs, archives): (&EpochHistory, Option<&Path>),
         heights: Range<u64>,
         progress: Progress,
     ) -> Result<()> {
@@ -113,6 +113,7 @@ impl OwnLog {
         for gap in gaps {
             self.fill_from_history(history, gap, &owners, progress)?;
         }
+        let Some(archives) = archives.map(|path| (epochs, path)) else { return Ok(()) };
         let mut gaps = self.list_gaps(heights).into_iter();
         gaps.try_for_each(|gap| self.fill_from_archives(history, archives, gap, &owners, progress))
     }

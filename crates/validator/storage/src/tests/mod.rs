@@ -1,5 +1,6 @@
 //! Tests of whole data directories. They are inside the crate so that they can make writes fail.
 
+mod archive_claims;
 mod archives;
 mod backups;
 mod balance_tables;

@@ -1,0 +1,63 @@
+//! An archivist claims only what it has verified, and others prune only what is claimed.
+
+use silverbrook_types::{Height, MemberIndex};
+
+use super::fixture::{IGNORE_PROGRESS, Ledger, edit_file, finish_maintenance};
+use super::validator::{PRUNE_ALL, Validator};
+use crate::*;
+
+#[test]
+fn claim_ends_before_the_first_archive_that_is_absent_or_unverified() {
+    let ledger = Ledger::generate(90, 4);
+    let validator = Validator::new(&ledger, 1..91, 90);
+    let (data, archives) = (validator.directory.path(), validator.archives.path());
+    let get_path = |first: u64| archives.join(format!("{first}.archive"));
+    let export = |first: u64| {
+        let heights = (Some(Height(first)), Some(Height(first + 29)));
+        export_archive(data, &ledger.epochs, heights, &get_path(first), IGNORE_PROGRESS).unwrap();
+    };
+    let find_height = || {
+        let claim = extend_archive_claim(archives, &ledger.epochs, IGNORE_PROGRESS)?;
+        assert!(claim.height == Height(0) || validator.storage.is_claim_of_history(claim));
+        Ok::<_, StorageError>(claim.height.0)
+    };
+    for (first, expected) in [(61, 0), (1, 30)] {
+        export(first);
+        assert_eq!(find_height().unwrap(), expected);
+    }
+    export(31);
+    let flip_last_bit = || edit_file(&get_path(61), |bytes| *bytes.last_mut().unwrap() ^= 1);
+    flip_last_bit();
+    assert!(find_height().is_err());
+    flip_last_bit();
+    assert_eq!(find_height().unwrap(), 90);
+    std::fs::remove_file(get_path(31)).unwrap();
+    assert_eq!(find_height().unwrap(), 30);
+}
+
+#[test]
+fn validator_without_archives_prunes_only_attested_heights_and_keeps_its_own_feed() {
+    let ledger = Ledger::generate(200, 4);
+    let validator = Validator::new(&ledger, 1..201, 200);
+    let (storage, member) = (&validator.storage, MemberIndex(0));
+    storage.start_own_log(member).unwrap();
+    let (cursor, to_height) = (Default::default(), Height(200));
+    let query = FeedQuery { member, cursor, to_height, reference: None, limit: 1000 };
+    finish_maintenance(storage);
+    let expected = storage.read_feed(&query).unwrap();
+    for attested in [0, 50, 120].map(Height) {
+        let data = validator.directory.path();
+        let summary =
+            prune_attested_history(data, &ledger.epochs, attested, PRUNE_ALL, IGNORE_PROGRESS)
+                .unwrap();
+        assert_eq!(
+            (summary.first_height, summary.limited_by),
+            (attested.next(), PruneLimit::Archive)
+        );
+    }
+    let validator = validator.reopen();
+    validator.storage.start_own_log(member).unwrap();
+    finish_maintenance(&validator.storage);
+    assert!(validator.storage.read_batch(Height(120)).is_err());
+    assert_eq!(validator.storage.read_feed(&query).unwrap(), expected);
+}
