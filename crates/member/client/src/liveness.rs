@@ -115,6 +115,6 @@ async fn race_health_checks(
     }
 }
 
-async fn check_health(endpoint: &Endpoint) -> Result<(), CallError> {
+pub(crate) async fn check_health(endpoint: &Endpoint) -> Result<(), CallError> {
     endpoint.get_bytes(paths::HEALTH, MAX_SMALL_BODY_BYTES).await.map(drop)
 }

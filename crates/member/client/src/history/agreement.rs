@@ -12,13 +12,12 @@ use tokio::time::{Instant, sleep, sleep_until};
 
 use super::HistoryReader;
 use super::tally::{Answer, Tally, is_pruned};
-use crate::downloads::run_with_timeout;
 use crate::failover::{LastError, add_jitter};
 use crate::{CallError, ClientError, ProofError};
 
 pub(super) const RETRY_DELAY_MS: u64 = 250;
-/// How long the trusted validator is the only one that is asked.
-const TRUSTED_TIMEOUT: Duration = Duration::from_secs(2);
+/// How long the trusted validator is the only one that is asked, after each health check.
+pub(super) const TRUSTED_TIMEOUT: Duration = Duration::from_secs(2);
 /// How long a search for the first kept height waits for a silent validator.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(2);
 /// A page of 1,000 entries has under half of this.
@@ -106,8 +105,7 @@ impl HistoryReader {
         let is_suspended = |validator| client.shared.suspensions.get_fault(validator).is_some();
         let trusted_deadline = Instant::now() + TRUSTED_TIMEOUT;
         if let Some(validator) = trusted.filter(|&validator| !is_suspended(validator))
-            && let Some(Ok(answer)) =
-                run_with_timeout(TRUSTED_TIMEOUT, self.read_answer(validator, path)).await
+            && let Some(answer) = self.ask_trusted(validator, path).await
             && !is_pruned(&answer)
         {
             return Ok(Agreement::Reached(answer));
@@ -190,7 +188,7 @@ impl HistoryReader {
         }
     }
 
-    async fn read_answer<T: DeserializeOwned>(
+    pub(super) async fn read_answer<T: DeserializeOwned>(
         &self,
         validator: ValidatorIndex,
         path: &str,

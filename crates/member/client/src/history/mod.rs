@@ -7,6 +7,7 @@ mod agreement;
 mod feed;
 mod feed_cache;
 mod filter;
+mod own_validator;
 mod past;
 mod period;
 mod tally;
