@@ -50,6 +50,8 @@ pub struct Dissemination {
     pulled_parent: Option<BatchId>,
     /// The highest proved height that a peer has claimed in this term.
     claimed_proved_height: Height,
+    /// The last peer that has claimed more proofs than this validator holds.
+    proof_holder: Option<ValidatorIndex>,
     loss_detector: LossDetector,
     /// The last time at which this validator reported a loss, or a leader used the full code.
     loss_ms: Option<u64>,
@@ -104,6 +106,7 @@ impl Dissemination {
             proof_puller: Puller::default(),
             pulled_parent: None,
             claimed_proved_height: Height(0),
+            proof_holder: None,
             loss_detector: LossDetector::default(),
             loss_ms: None,
             events: VecDeque::new(),
@@ -208,8 +211,11 @@ impl Dissemination {
         }
     }
 
-    /// A peer claims to hold the proofs up to `height`. A proof is pulled only once it is said to exist.
-    pub fn handle_proved_height(&mut self, height: Height) {
+    /// `peer` claims to hold the proofs up to `height`. A proof is pulled only once it is said to exist.
+    pub fn handle_proved_height(&mut self, view: &View, peer: ValidatorIndex, height: Height) {
+        if height > view.finality.get_proved_height() {
+            self.proof_holder = Some(peer);
+        }
         self.claimed_proved_height = self.claimed_proved_height.max(height);
     }
 
@@ -259,7 +265,12 @@ impl Dissemination {
         let due = self.proof_puller.take_due(view.now, &missing).into_iter();
         pulls.extend(due.map(|(id, target_count)| (Item::Proof(id), target_count)));
         for (item, target_count) in pulls {
-            let peers = view.peers.usable().sample(&mut self.rng, target_count);
+            let mut peers = view.peers.usable().sample(&mut self.rng, target_count);
+            let holder = self.proof_holder.filter(|holder| !peers.contains(holder));
+            // After a loss, few random peers hold the proof. The claim may be false, so one of them stays.
+            if let (Item::Proof(_), Some(holder), [_, .., last]) = (&item, holder, &mut peers[..]) {
+                *last = holder;
+            }
             outbox.send_request(peers, Message::Pull(item));
         }
         // A false claim causes pulls only for the batches that exist now.

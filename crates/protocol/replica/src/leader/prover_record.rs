@@ -143,8 +143,7 @@ impl ProverRecord {
 
     /// Ends the assignment, and measures the prover by it.
     pub fn record_answer(&mut self, now: Time, pool: PoolState) {
-        self.detect_failure(now);
-        self.has_failed = self.is_failing(now);
+        self.has_failed = self.detect_failure(now);
         self.timeout_count = 0;
         self.unverified_slowdown = self.end_assignment(now, pool);
     }
@@ -176,15 +175,13 @@ impl ProverRecord {
         }
     }
 
-    fn is_failing(&self, now: Time) -> bool {
-        self.is_late(now) && self.assignment.is_some_and(|running| running.is_overtaken)
-    }
-
-    /// A prover that is late with an overtaken assignment loses its record.
-    fn detect_failure(&mut self, now: Time) {
-        if self.is_failing(now) {
-            (self.proof_count, self.timeout_count) = (0, self.timeout_count.max(1));
+    /// A prover that is late with an overtaken assignment loses its record. Returns whether it is.
+    fn detect_failure(&mut self, now: Time) -> bool {
+        let has_failed = self.is_late(now) && self.assignment.is_some_and(|running| running.is_overtaken);
+        if has_failed {
+            self.proof_count = 0;
         }
+        has_failed
     }
 
     /// Returns the slowdown of the assignment, if it is measured.
