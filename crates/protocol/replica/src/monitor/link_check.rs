@@ -28,9 +28,12 @@ pub enum LinkAction {
 pub struct LinkCheck {
     /// The start of the running test, and the results before it.
     running: Option<(u64, ProbeResults)>,
-    /// The failed tests in a row, and the results before the first.
+    /// The failed tests in a row.
     failure_count: u32,
+    /// The results before the first test of a series, and the time until which a test continues it. The
+    /// statuses of two tests alone are too few to show that the whole network loses packets.
     first: ProbeResults,
+    series_end_ms: u64,
 }
 
 impl LinkCheck {
@@ -51,6 +54,7 @@ impl LinkCheck {
             self.running = None;
             let status_count = results.status_count.saturating_sub(self.first.status_count);
             let late_count = results.late_status_count.saturating_sub(self.first.late_status_count);
+            tracing::debug!(timely_count, status_count, late_count, "tested the link");
             let are_peers_timely = 100 * late_count < tuning.link_reply_percent * status_count;
             if self.failure_count >= tuning.link_failure_count && are_peers_timely {
                 return Some(LinkAction::Resign);
@@ -60,9 +64,10 @@ impl LinkCheck {
             self.failure_count = 0;
             return None;
         }
-        if self.failure_count == 0 {
+        if self.failure_count == 0 && now.monotonic_ms >= self.series_end_ms {
             self.first = results;
         }
+        self.series_end_ms = now.monotonic_ms + 4 * probe_timeout_ms;
         self.running = Some((now.monotonic_ms, results));
         Some(LinkAction::ProbeSample)
     }

@@ -267,6 +267,24 @@ fn l6_leader_resigns_only_if_nearly_no_peer_answers_and_the_peers_hear_each_othe
 }
 
 #[test]
+fn l6_late_peers_of_an_earlier_test_excuse_two_failed_ones() {
+    let mut fixture = Fixture::create_idle();
+    let mut results = ProbeResults { sample_size: 32, ..ProbeResults::default() };
+    fixture.monitor.append_batch(fixture.now, Height(1), 0);
+    let mut test_count = 0;
+    while test_count < 4 {
+        fixture.now.monotonic_ms += 10;
+        results.status_count += 1;
+        results.late_status_count += u64::from(test_count == 1);
+        results.timely_count += u64::from(test_count == 1);
+        fixture.monitor.check_leader(fixture.now, &SETTINGS, &fixture.observation);
+        let action = fixture.monitor.check_link(fixture.now, &SETTINGS, results);
+        assert_ne!(action, Some(LinkAction::Resign));
+        test_count += u32::from(action.is_some());
+    }
+}
+
+#[test]
 fn l4_allows_for_the_cost_of_a_batch_only_while_it_awaits_its_proof() {
     let cases = [
         (0, (100, 450), None),
