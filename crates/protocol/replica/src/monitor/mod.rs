@@ -247,8 +247,9 @@ impl LeaderMonitor {
         let mut waits = self.progress.measure_waits(now, observation, (start_ms, counted_ms));
         // What a congested network has lost spreads by pulls, which takes several round trips.
         let repaired_ms = self.health.get_interrupted_ms() + settings.leader_timeout_ms;
-        waits.proof_ms = waits.proof_ms.min(now.since(repaired_ms));
-        waits.certificate_ms = waits.certificate_ms.min(now.since(repaired_ms));
+        for wait_ms in [&mut waits.proof_ms, &mut waits.certificate_ms, &mut waits.finality_ms] {
+            *wait_ms = now.since(repaired_ms).min(*wait_ms);
+        }
         let deadlines = self.get_deadlines(settings);
         let allowance_ms = self.progress.batches().front().map_or(0, |batch| batch.allowance_ms);
         let timeouts =
