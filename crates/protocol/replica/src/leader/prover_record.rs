@@ -177,7 +177,8 @@ impl ProverRecord {
 
     /// A prover that is late with an overtaken assignment loses its record. Returns whether it is.
     fn detect_failure(&mut self, now: Time) -> bool {
-        let has_failed = self.is_late(now) && self.assignment.is_some_and(|running| running.is_overtaken);
+        let has_failed =
+            self.is_late(now) && self.assignment.is_some_and(|running| running.is_overtaken);
         if has_failed {
             self.proof_count = 0;
         }
