@@ -183,3 +183,27 @@ fn leader_that_delays_certificates_is_replaced_after_two_that_were_silent() {
     };
     check_seeds(4, create_scenario, is_settled_within_usual_delay);
 }
+
+/// Two faulty leaders leave a certified batch without a proof. The successor's first QC then waits for a slow voter.
+#[test]
+fn successor_has_an_inherited_batch_proved_while_it_waits_for_a_slow_voter() {
+    const PAUSE_MS: u64 = 650;
+    let create_scenario = |seed| {
+        let mut scenario = (Scenario::new(seed, 10).with_adversaries(Kind::Colluding, ONSET_MS))
+            .with_faulty_leaders(2);
+        let strategy = "stall_after_ms=1,withholds_votes=1,withholds_answers=1,complains=1,\
+                        claimed_timeout_ms=60000,prover_delay_ms=60000";
+        scenario.collusion = strategy.parse().unwrap();
+        let is_honest = |&machine: &_| scenario.adversaries.iter().all(|it| it.machine != machine);
+        let machine = scenario.list_leaders().into_iter().rfind(is_honest).unwrap();
+        let start_times_ms = (1000..12_000).step_by(PAUSE_MS as usize + 50);
+        let pause = Fault::Pause { machine, duration_ms: PAUSE_MS };
+        scenario.faults = start_times_ms.map(|time_ms| (time_ms, pause.clone())).collect();
+        (scenario.prover.proof_bytes, scenario.workload.end_ms) = (64, 9000);
+        scenario.max_stall_ms = 10_000;
+        scenario
+    };
+    check_seeds(8, create_scenario, |_, report| {
+        (report.term, report.honest_replacement_count) == (2, 0)
+    });
+}
