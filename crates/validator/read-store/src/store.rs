@@ -13,7 +13,9 @@ use silverbrook_runtime::finalized::{FinalizedEvent, FinalizedHead};
 use silverbrook_runtime::metrics::Metrics;
 use silverbrook_runtime::supervisor::{Priority, Supervisor};
 use silverbrook_state::{LazyState, State};
-use silverbrook_storage::{Snapshot, Storage, StorageError, is_snapshot_due};
+use silverbrook_storage::{
+    Snapshot, Storage, StorageError, count_snapshot_operations, is_snapshot_due,
+};
 use silverbrook_types::{
     EpochHistory, FinalityCertificate, FinalityHeader, FinalizedBatch, GrantTable, Height,
 };
@@ -29,8 +31,9 @@ use crate::{GenesisFiles, StorageConfig, read_genesis_accounts};
 const MAX_DEFERRAL: Duration = Duration::from_secs(1);
 /// Below the lag that the status reports as a fault.
 const MAX_DEFERRED_BATCHES: usize = 16;
-/// The first snapshot is due up to this much earlier, so that validators write theirs at different times.
-const MAX_SNAPSHOT_OFFSET_OPERATIONS: u64 = 1_000_000;
+/// The first snapshot is due at a random count of operations from this one on, so that a quorum does
+/// not write its snapshots at the same time.
+const MIN_FIRST_SNAPSHOT_OPERATIONS: u64 = 2_000_000;
 /// For readers, an update is followed by a pause of this many times its duration. That bounds its
 /// CPU time, and the time for which it locks them out, to a third.
 const PAUSE_FACTOR: u32 = 2;
@@ -236,7 +239,9 @@ impl CertifiedState {
         let state = State::new(accounts, quotas)
             .map_err(|error| NodeError::State { height, reason: error.to_string() })?;
         let snapshot_header = certificate.statement;
-        let operations_since_snapshot = rand::random_range(0..MAX_SNAPSHOT_OFFSET_OPERATIONS);
+        let max_offset =
+            count_snapshot_operations(state.account_count()) - MIN_FIRST_SNAPSHOT_OPERATIONS;
+        let operations_since_snapshot = rand::random_range(0..max_offset);
         Ok(Self { state, grants, certificate, snapshot_header, operations_since_snapshot })
     }
 
@@ -416,7 +421,13 @@ fn start_snapshot_if_due(
     let (header, previous) = (current.certificate.statement, current.snapshot_header);
     let (height, interval) = (header.height, handles.config.snapshot_interval_heights.get());
     if !is_requested
-        && !is_snapshot_due(&previous, &header, current.operations_since_snapshot, interval)
+        && !is_snapshot_due(
+            &previous,
+            &header,
+            current.operations_since_snapshot,
+            current.state.account_count(),
+            interval,
+        )
     {
         return Ok(());
     }

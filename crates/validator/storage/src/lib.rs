@@ -84,7 +84,8 @@ pub use restart::{
     ApprovalEvidence, ApprovalLog, LockedDirectory, StoredLedger, VotingBan, VotingIdentity,
 };
 pub use snapshot::{
-    SNAPSHOT_CHUNK_ACCOUNTS, SNAPSHOT_CHUNK_GRANTS, Snapshot, SnapshotChunk, is_snapshot_due,
+    SNAPSHOT_CHUNK_ACCOUNTS, SNAPSHOT_CHUNK_GRANTS, Snapshot, SnapshotChunk,
+    count_snapshot_operations, is_snapshot_due,
 };
 pub use storage::{Options, Storage, Usage};
 pub use verification::decode_certified_batch;

@@ -104,12 +104,18 @@ pub fn is_snapshot_due(
     previous: &FinalityHeader,
     current: &FinalityHeader,
     operation_count: u64,
+    account_count: u32,
     max_height_count: u64,
 ) -> bool {
     const MIN_INTERVAL_MS: u64 = 30_000;
     let elapsed_ms = current.timestamp_ms.saturating_sub(previous.timestamp_ms);
-    (operation_count >= 3_000_000 && elapsed_ms >= MIN_INTERVAL_MS)
+    (operation_count >= count_snapshot_operations(account_count) && elapsed_ms >= MIN_INTERVAL_MS)
         || current.height.0 - previous.height.0 >= max_height_count
+}
+
+/// The operations between two snapshots. Beyond 12 million accounts, their writes per operation stay constant.
+pub fn count_snapshot_operations(account_count: u32) -> u64 {
+    u64::from(account_count / 4).max(3_000_000)
 }
 
 pub(crate) struct Snapshots(pub Directory);

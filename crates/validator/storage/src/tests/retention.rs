@@ -130,8 +130,14 @@ fn snapshot_is_due_by_operations_only_after_the_minimum_interval() {
     let is_due = |elapsed_ms, operation_count, max_height_count| {
         let (height, timestamp_ms) = (previous.height + 100, previous.timestamp_ms + elapsed_ms);
         let current = FinalityHeader { height, timestamp_ms, ..previous };
-        is_snapshot_due(&previous, &current, operation_count, max_height_count)
+        is_snapshot_due(&previous, &current, operation_count, 2_000_000, max_height_count)
     };
     assert!(is_due(30_000, 3_000_000, 101) && is_due(0, 0, 100));
     assert!(!is_due(29_999, 15_000_000, 101) && !is_due(600_000, 2_999_999, 101));
+}
+
+#[test]
+fn larger_ledger_has_more_operations_between_snapshots() {
+    let counts = [0, 12_000_000, 30_000_000].map(crate::count_snapshot_operations);
+    assert_eq!(counts, [3_000_000, 3_000_000, 7_500_000]);
 }
