@@ -10,6 +10,9 @@ use super::prover_scheduler::ProverCapacity;
 use crate::settings::{MIN_INTERVALS_PER_TIMEOUT, Settings};
 use crate::{Config, PacingTuning};
 
+/// This many small batches nearly fill the second larger size class.
+const BURST_FACTOR: usize = 4;
+
 #[derive(Default)]
 pub struct BatchPolicy {
     tuning: PacingTuning,
@@ -236,6 +239,10 @@ impl BatchPolicy {
         let is_overflowing = self.is_keeping_up()
             && self.fill_ms.is_none_or(|fill_ms| fill_ms < small_batch_interval_ms as f64);
         let min_interval_ms = match self.is_full(input.waiting_count) {
+            // A longer wait would take the batch into a third larger class.
+            true if is_overflowing && input.waiting_count > BURST_FACTOR * self.full_count => {
+                Some(small_batch_interval_ms)
+            }
             true => is_overflowing.then_some(input.settings.overflow_interval_ms),
             false => Some(batch_interval_ms.max(full_interval_ms)),
         };

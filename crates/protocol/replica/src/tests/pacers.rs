@@ -92,6 +92,17 @@ fn o5_load_that_would_overflow_small_batches_keeps_the_interval() {
 }
 
 #[test]
+fn o5_burst_does_not_wait_for_the_interval_of_an_overflow() {
+    let counts = [4 * 860, 4 * 860 + 1].map(|waiting_count| {
+        let mut policy = BatchPolicy::new(&Config::default());
+        finalize_batches(&mut policy, 0, 1..17, 0);
+        cut_steadily(&mut policy, 860);
+        count_cuts(&mut policy, 2000, waiting_count)
+    });
+    assert_eq!(counts, [17, 31]);
+}
+
+#[test]
 fn o5_slow_ordering_keeps_batches_large_and_slow_proofs_do_not() {
     let capacity = ProverCapacity { max_work_ms: 500, idle_count: 8 };
     let (mut policy, mut height) = (BatchPolicy::new(&Config::default()), Height(0));
