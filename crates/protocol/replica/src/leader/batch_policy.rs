@@ -35,6 +35,8 @@ pub struct BatchPolicy {
     certification_ms: u64,
     /// The same from a cut until its batch is ordered. It shows this leader's queues, and no prover's time.
     ordering_ms: u64,
+    /// The same from a cut until its proof and all earlier ones are verified. It is 0 before the first.
+    proving_ms: u64,
     /// The certificates since the last late one, or the last backlog.
     timely_count: usize,
     finalized_times_ms: VecDeque<u64>,
@@ -196,7 +198,8 @@ impl BatchPolicy {
 
     pub fn record_proof(&mut self, now: Time, height: Height) {
         if let Some(batch) = self.pending.iter_mut().find(|batch| batch.height == height) {
-            batch.proof_ms.get_or_insert(now.monotonic_ms);
+            let proof_ms = *batch.proof_ms.get_or_insert(now.monotonic_ms);
+            self.proving_ms = update_delay_average(self.proving_ms, proof_ms - batch.cut_ms);
         }
     }
 
@@ -227,7 +230,7 @@ impl BatchPolicy {
             self.set_timely_count(0);
         }
         self.pending.retain(|batch| batch.height <= input.tip_height);
-        let room_count = self.count_room(now, input.settings);
+        let room_count = self.count_room(now, input);
         if room_count == 0 {
             return Permit::AfterFinality;
         }
@@ -279,7 +282,8 @@ impl BatchPolicy {
     }
 
     /// The further batches that may lack a certificate.
-    fn count_room(&mut self, now: Time, settings: Settings) -> usize {
+    fn count_room(&mut self, now: Time, input: PolicyInput) -> usize {
+        let settings = input.settings;
         let PacingTuning { min_window, min_window_percent, max_window_percent, .. } = self.tuning;
         let has_largest = self.pending.iter().any(|batch| batch.is_largest);
         let counts = self.pending.iter().map(|batch| batch.operation_count);
@@ -287,15 +291,19 @@ impl BatchPolicy {
         // No certificate of a burst is due yet, so the idle provers need not wait for one.
         let is_young =
             |batch: &PendingBatch| now.since(batch.cut_ms) < self.get_latency_ms(settings) / 2;
-        let is_burst = has_largest
-            && !self.is_congested(settings)
-            && self.pending.front().is_some_and(is_young);
+        let is_oldest_young = self.pending.front().is_none_or(is_young);
+        let is_burst = has_largest && !self.is_congested(settings) && is_oldest_young;
         let min_window = if is_burst { 2 * min_window } else { min_window };
         let growth_percent = max_window_percent.saturating_sub(min_window_percent)
             * largest_count.unwrap_or(0) as u64
             / MAX_BATCH_OPERATIONS as u64;
         // By Little's law, a saturated ledger finalizes a batch within this period.
-        let period_ms = self.get_latency_ms(settings) * (min_window_percent + growth_percent) / 100;
+        let mut period_ms =
+            self.get_latency_ms(settings) * (min_window_percent + growth_percent) / 100;
+        if input.waiting_count >= MAX_BATCH_OPERATIONS && !is_oldest_young && self.proving_ms > 0 {
+            // Further batches would only wait for votes, ahead of a light member's next request.
+            period_ms = period_ms.min(self.proving_ms + self.get_timely_votes_ms(settings));
+        }
         while self.finalized_times_ms.pop_front_if(|ms| now.since(*ms) > period_ms).is_some() {}
         let is_advancing = !self.finalized_times_ms.is_empty();
         let large_count = self.pending.iter().filter(|batch| batch.is_large).count();
@@ -306,8 +314,11 @@ impl BatchPolicy {
     }
 
     fn get_vote_delay_ms(&self, settings: Settings) -> u64 {
-        let timely_ms = self.get_latency_ms(settings) * self.tuning.timely_votes_permille / 1000;
-        self.certification_ms.saturating_sub(timely_ms)
+        self.certification_ms.saturating_sub(self.get_timely_votes_ms(settings))
+    }
+
+    fn get_timely_votes_ms(&self, settings: Settings) -> u64 {
+        self.get_latency_ms(settings) * self.tuning.timely_votes_permille / 1000
     }
 
     /// The longest interval while no slow voter holds up the quorum.

@@ -183,6 +183,29 @@ fn o5_window_follows_the_rate_of_finality_and_the_size_of_batches() {
 }
 
 #[test]
+fn o5_standing_backlog_limits_the_window_to_the_time_of_a_proof_and_its_timely_votes() {
+    // 12 batches were certified at 1 s, and the oldest pending one was cut then.
+    let cases = [
+        (1400, MAX_COUNT, 12),
+        (2100, MAX_COUNT - 1, 12),
+        (2000, MAX_COUNT, 12),
+        (2100, MAX_COUNT, 8),
+    ];
+    for (time_ms, waiting_count, expected) in cases {
+        let mut policy = BatchPolicy::new(&Config::default());
+        // The mean time of their proofs has reached 838 ms.
+        finalize_batches(&mut policy, 1000, 1..13, 0);
+        policy.record_cut(create_time(1000), create_input(waiting_count));
+        let window = (1..64).find(|count| {
+            policy.record_batch(Height(12 + count), MAX_COUNT, Some(5000));
+            policy.get_permit(create_time(time_ms), create_input(waiting_count))
+                == Permit::AfterFinality
+        });
+        assert_eq!(window, Some(expected), "at {time_ms} ms");
+    }
+}
+
+#[test]
 fn o5_longer_leader_timeout_changes_no_batch() {
     let policy = BatchPolicy::new(&Config::default());
     let latencies_ms = [(60, 400), (60, 1000), (60, 60_000), (500, 60_000)].map(
