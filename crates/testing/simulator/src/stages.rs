@@ -47,6 +47,12 @@ impl StageTable {
         self.rows.push((created_ms, [linger_ms, cut, prove, order, certify, receipt]));
     }
 
+    /// The longest time from the creation of a saved request of `period_ms` until its cut.
+    pub fn find_max_cut_ms(&self, period_ms: impl RangeBounds<u64>) -> Option<u64> {
+        let rows = self.rows.iter().filter(|(created_ms, _)| period_ms.contains(created_ms));
+        rows.map(|&(_, [_, cut_ms, ..])| cut_ms).max()
+    }
+
     /// Each stage's mean over the requests of `period_ms`, and in parentheses over the slowest 2% of them.
     pub fn format_means(&self, period_ms: impl RangeBounds<u64>) -> String {
         let rows = self.rows.iter().filter(|(created_ms, _)| period_ms.contains(created_ms));
