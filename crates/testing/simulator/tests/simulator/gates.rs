@@ -229,7 +229,7 @@ fn overload_for_five_minutes_keeps_the_throughput_and_the_light_members_latency(
     });
 }
 
-// A known failure: it rises from 0.6 to 2.5 s, because every batch of a saturated ledger is late.
+// A known failure: it rises from 0.5 to 1.4 s, because a saturated ledger has only batches of the largest class.
 #[test]
 #[should_panic(expected = "light members")]
 fn overload_of_a_hundred_validators_at_most_doubles_the_light_members_latency() {

@@ -88,7 +88,8 @@ fn burst_of_one_member_after_an_idle_period_is_not_paced_by_its_window() {
         |seed| create_scenario(seed, 20.0),
         |scenario, uneven| {
             let even = run_scenario(&create_scenario(scenario.seed, 0.0)).unwrap();
-            let times_ms = [&even, uneven].map(|report| report.stages.find_max_cut_ms(5500..).unwrap());
+            let times_ms =
+                [&even, uneven].map(|report| report.stages.find_max_cut_ms(5500..).unwrap());
             println!("even and uneven members wait up to {times_ms:?} ms for a cut");
             // Credit takes one round trip of up to 60 ms, and the rest of the burst one acknowledgement.
             times_ms[1] <= times_ms[0] + 150
