@@ -147,3 +147,35 @@ fn s5_idle_leader_runs_the_rounds_that_a_wiped_validator_skips() {
     assert!(!cluster.nodes[3].consensus.record().is_recovering);
     assert_eq!(cluster.map_nodes(Consensus::get_round), [Round(11); 4]);
 }
+
+#[test]
+fn s5_request_for_a_certified_round_does_not_displace_that_of_a_wiped_validator() {
+    let mut cluster = create_cluster();
+    let (tip, from) = (cluster.committee.start_header().batch_id, cluster.nodes[2].index);
+    cluster.restart_node(3, None);
+    for _ in 0..100 {
+        let message = ConsensusMessage::RoundRequest(Round(0));
+        cluster.nodes[0].consensus.handle_message(cluster.now, from, message).unwrap();
+        cluster.propose_tip(0, tip, false);
+        cluster.now.monotonic_ms += 100;
+    }
+    assert!(!cluster.nodes[3].consensus.record().is_recovering);
+}
+
+/// Each certificate that the leader learns late makes it ask for the timeouts of another round.
+#[test]
+fn l5_timeouts_that_abandon_no_vote_are_not_limited() {
+    let mut cluster = create_cluster();
+    cluster.nodes[3].is_connected = false;
+    let leader = cluster.nodes[0].index;
+    for index in 1..=12 {
+        cluster.propose_tip(0, create_tip(index), false);
+        cluster.propose_tip(0, create_tip(index), false);
+        let certificates = cluster.nodes[0].consensus.get_certificates();
+        let (expected, follower) =
+            (certificates.get_round() + DEPTH, &mut cluster.nodes[3].consensus);
+        let message = ConsensusMessage::TimeoutRequest(certificates);
+        follower.handle_message(cluster.now, leader, message).unwrap();
+        assert_eq!(follower.record().last_timeout_round, expected, "request {index}");
+    }
+}
