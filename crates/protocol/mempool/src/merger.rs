@@ -14,11 +14,14 @@ const PART_COST_PER_SECOND: u64 = 64 * MAX_REQUEST_OPERATIONS as u64;
 const MERGE_INTERVAL_MS: u64 = 6;
 /// A message takes requests until it has this cost.
 const COST_PER_MESSAGE: usize = 2 * MAX_REQUEST_OPERATIONS;
+/// Further requests are dropped, and their validators forward them directly.
+const MAX_UNCHECKED_COST: usize = PART_COST_PER_SECOND as usize;
 
 #[derive(Default)]
 pub struct Merger {
     budgets: BTreeMap<ValidatorIndex, TokenBucket>,
     unchecked: VecDeque<Delivery<SignedRequest>>,
+    unchecked_cost: usize,
     is_checking: bool,
     next_check_ms: u64,
 }
@@ -39,9 +42,10 @@ impl Merger {
         requests: Vec<SignedRequest>,
     ) -> bool {
         let budget = self.budgets.entry(sender).or_insert_with(|| create_merge_budget(1));
-        let is_within_share =
-            budget.try_acquire(now.monotonic_ms, (sum_costs(&requests) * part_size) as u64);
-        if is_within_share {
+        let total_cost = sum_costs(&requests);
+        let is_within_share = budget.try_acquire(now.monotonic_ms, (total_cost * part_size) as u64);
+        if is_within_share && self.unchecked_cost + total_cost <= MAX_UNCHECKED_COST {
+            self.unchecked_cost += total_cost;
             self.unchecked.extend(requests.into_iter().map(|request| {
                 let cost = compute_cost(&request.request);
                 Delivery { sender, source: Source::Forward, cost, request }
@@ -61,6 +65,7 @@ impl Merger {
             cost += delivery.cost;
             group.push(delivery);
         }
+        self.unchecked_cost -= cost;
         Some(group)
     }
 
@@ -76,5 +81,6 @@ impl Merger {
     /// For a new term, or after the ban of `sender`.
     pub fn remove_requests(&mut self, is_removed: impl Fn(ValidatorIndex) -> bool) {
         self.unchecked.retain(|delivery| !is_removed(delivery.sender));
+        self.unchecked_cost = self.unchecked.iter().map(|delivery| delivery.cost).sum();
     }
 }

@@ -127,3 +127,19 @@ fn r6_merged_requests_are_bounded_and_leave_the_account_of_their_collector() {
     assert!(queue.handle_requests(now, (ValidatorIndex(1), None), own, &history, true));
     assert_eq!(queue.start_check(now, &history, true).unwrap().len(), 80 + 1);
 }
+
+#[test]
+fn r6_collector_whose_checks_are_too_slow_holds_a_bounded_cost() {
+    let mut merger = Merger::default();
+    for id in 0..1000 {
+        let sender = (ValidatorIndex(id as u16 % 4), 4);
+        let requests = vec![create_request(0, id.into(), 1000)];
+        assert!(merger.handle_requests(create_time(10 * id), sender, requests));
+    }
+    let groups = (10_000..20_000).filter_map(|time_ms| {
+        merger.finish_check();
+        merger.start_check(create_time(time_ms))
+    });
+    let held_cost: usize = groups.flatten().map(|delivery| delivery.cost).sum();
+    assert!((60_000..70_000).contains(&held_cost), "{held_cost}");
+}
