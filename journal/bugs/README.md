@@ -356,3 +356,4 @@ Each entry has one bug: its trigger, its cause and the fix. An entry describes t
 - [A repeated `transfer --skip-paid` paid again](transfer-skip-paid-twice-pays-again.md)
 - [One 500 under power loss was not reproduced](validator-500-under-power-loss.md)
 - [A row that was added to an earlier release's run was paid again](files-added-row-in-an-earlier-run.md)
+- [A ledger with few provers stalled after a change of leader, and tolerated censorship](protocol-few-provers.md)

@@ -25,6 +25,7 @@ pub const START_UNIX_MS: u64 = 1_800_000_000_000;
 
 pub struct Machine {
     pub context: Context,
+    pub core_count: u16,
     pub meter: Arc<CpuMeter>,
     /// False for an adversary or a twin, whose outputs the checkers do not judge.
     pub is_honest: bool,
@@ -134,7 +135,7 @@ impl Process {
             aggregator,
             lag_checker: LagChecker::default(),
             start_ms: now_ms,
-            cpu: Cpu::new(machine.context.prover_thread_count),
+            cpu: Cpu::new(machine.core_count),
             egress: LinkQueue::new(machine_count),
             ingress: LinkQueue::new(machine_count),
             frames: FairInbox::new(machine_count),

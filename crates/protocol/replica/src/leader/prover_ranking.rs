@@ -57,7 +57,11 @@ impl<'a> ProverRanking<'a> {
                 && prover.proof_count < REDUNDANT_TRUST_PROOF_COUNT
         });
         // Faulty provers that abstain get no batch, and those that vote spare the quorum its slowest voters.
-        let voters = voters.filter(|_| input.is_redundant);
+        // Unless most signers are provers, those may include no honest one.
+        let voters = voters.filter(|voters| {
+            let signers = usable.clone().filter(|(index, _)| voters.contains(*index));
+            input.is_redundant && 2 * signers.count() > voters.count_signers()
+        });
         let usable = usable.filter(|(index, prover)| {
             prover.is_verified() || voters.is_none_or(|voters| voters.contains(*index))
         });

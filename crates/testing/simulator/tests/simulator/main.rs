@@ -22,3 +22,4 @@ mod review;
 mod steal;
 mod support;
 mod timestamps;
+mod vote_only;
