@@ -12,6 +12,8 @@ use crate::{Config, PacingTuning};
 
 /// This many small batches nearly fill the second larger size class.
 const BURST_FACTOR: usize = 4;
+/// With this many batches of the largest size waiting, every suitable prover is needed.
+const DEEP_BACKLOG_BATCH_COUNT: usize = 4;
 
 #[derive(Default)]
 pub struct BatchPolicy {
@@ -101,6 +103,12 @@ impl BatchPolicy {
 
     pub fn is_full(&self, waiting_count: usize) -> bool {
         waiting_count >= self.full_count
+    }
+
+    /// Whether a slow prover's proof would delay more operations than a wait for a faster prover.
+    pub fn may_wait_for_prover(&self, waiting_count: usize) -> bool {
+        waiting_count < DEEP_BACKLOG_BATCH_COUNT * self.max_operation_count
+            && self.pending.iter().any(|batch| batch.is_largest)
     }
 
     /// Whether votes are delayed, which means that the leader or the voters lack CPU time.

@@ -16,6 +16,8 @@ use crate::settings::Profile;
 const MAX_RETRIED_COUNT: usize = 2;
 /// Smaller batches would spend most of a slow prover's time on the fixed cost.
 const MIN_WORK_LIMIT_MS: u64 = 60;
+/// A batch waits for a busy prover that would finish it in this share of the idle one's time.
+const SOONER_PERCENT: u64 = 80;
 /// Batches get a second prover for this long after an invalid proof or a change of leader.
 const REDUNDANCY_PERIOD_MS: u64 = 30_000;
 
@@ -162,6 +164,23 @@ impl ProverScheduler {
         let limit_ms = primary.compute_work_limit_ms(self.pool, limits.batch_latency_ms);
         let max_work_ms = limit_ms.max(MIN_WORK_LIMIT_MS).min(max_ms);
         Some(ProverCapacity { max_work_ms, idle_count: ranking.count_idle() })
+    }
+
+    /// Rule V2: whether a busy prover would finish a batch of `work_ms` well before the first choice
+    /// among the idle ones. One that has exceeded its prediction does not count, so it delays no cut.
+    pub fn has_sooner_prover(&self, now: Time, limits: SchedulerLimits, work_ms: u64) -> bool {
+        let ranking = self.rank_provers(now, limits, work_ms);
+        let Some((_, primary)) = ranking.find_primary() else { return false };
+        let limit_ms = primary.predict_ms(self.pool, work_ms) * SOONER_PERCENT / 100;
+        self.provers.iter().any(|(&index, prover)| {
+            let Some(running) = prover.assignment else { return false };
+            let running_ms = prover.predict_ms(self.pool, running.work_ms);
+            let remaining_ms = running_ms.checked_sub(now.since(prover.assigned_ms));
+            prover.is_verified()
+                && limits.peers.contains(index)
+                && remaining_ms
+                    .is_some_and(|ms| ms + prover.predict_ms(self.pool, work_ms) < limit_ms)
+        })
     }
 
     /// Rule V3: the provers that are to start now. `unproved` lists the batches without a proof and

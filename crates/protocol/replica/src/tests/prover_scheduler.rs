@@ -314,3 +314,21 @@ fn v3_general_delay_adds_provers_only_to_the_two_lowest_batches() {
         [4, 2]
     );
 }
+
+#[test]
+fn v2_batch_waits_for_a_much_faster_prover_only_while_that_is_about_to_finish() {
+    const LARGE_WORK_MS: u64 = 200;
+    let mut fixture = Fixture::new(&[8, 4], 0);
+    fixture.run_batches(1..4, |prover| [100, 150][usize::from(prover)]);
+    assert_eq!(fixture.assign_provers(10_000, 10), [0]);
+    // The idle prover needs 450 ms for it, and the busy one 250 ms after its running proof of 100.
+    let waits = |time_ms, work_ms| {
+        fixture.scheduler.has_sooner_prover(
+            create_time(time_ms),
+            create_limits(&fixture.peers),
+            work_ms,
+        )
+    };
+    assert_eq!([10_050, 10_101].map(|time_ms| waits(time_ms, LARGE_WORK_MS)), [true, false]);
+    assert!(!waits(10_050, WORK_MS));
+}
