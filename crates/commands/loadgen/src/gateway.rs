@@ -14,8 +14,9 @@ use h2::client::SendRequest;
 use http::header::{AUTHORIZATION, CONTENT_LENGTH, CONTENT_TYPE};
 use http::{HeaderValue, Request, StatusCode, Uri};
 use serde::{Deserialize, Serialize};
-use silverbrook_api::Problem;
+use silverbrook_api::{Problem, paths};
 use silverbrook_cli_support::table::receipts::{RowStatus, parse_transfer_outcome};
+use silverbrook_client::Endpoint;
 use silverbrook_devnet::gateway::GatewayProcess;
 use silverbrook_types::{AccountId, Amount, Height, MemberIndex};
 use tempfile::TempDir;
@@ -32,6 +33,7 @@ const CONTROL_INTERVAL: usize = 8;
 const CONNECTION_COUNT: usize = 7;
 /// HTTP/2's default of 64 kB would hold back the responses of one batch.
 const CONNECTION_WINDOW_BYTES: u32 = 16 << 20;
+const READY_TIMEOUT: Duration = Duration::from_secs(120);
 
 /// Kills the gateway and deletes its data when dropped.
 pub struct GatewayTarget {
@@ -111,6 +113,7 @@ impl GatewayTarget {
         };
         let process = GatewayProcess::start(command).await?;
         let url = &process.url;
+        wait_until_ready(url).await?;
         let token = std::fs::read_to_string(token_path)?;
         let mut authorization = HeaderValue::try_from(format!("Bearer {}", token.trim()))?;
         authorization.set_sensitive(true);
@@ -157,6 +160,16 @@ impl GatewayTarget {
         let connection = &self.connections[rows[0].row_index % CONNECTION_COUNT];
         _ = connection.send(Call { rows, scheduled_at, on_result: Box::new(on_result) });
     }
+}
+
+/// A new gateway first reads the keys of earlier runs, which must not count as latency.
+async fn wait_until_ready(url: &str) -> anyhow::Result<()> {
+    let (endpoint, start) = (Endpoint::new(url)?, Instant::now());
+    while let Err(error) = endpoint.get_bytes(paths::READY, 1 << 16).await {
+        anyhow::ensure!(start.elapsed() < READY_TIMEOUT, "the gateway is not ready: {error}");
+        tokio::time::sleep(Duration::from_millis(20)).await;
+    }
+    Ok(())
 }
 
 /// Writes the token to `token_path`, and returns the path of the gateway's file. The name is new, so
