@@ -5,7 +5,7 @@
 
 use std::collections::HashMap;
 use std::hash::Hash;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -14,27 +14,44 @@ pub struct FairSemaphore<Caller> {
     shares: Mutex<HashMap<Caller, Arc<Semaphore>>>,
     permits_per_caller: usize,
     shared: Arc<Semaphore>,
+    /// Each call that waits for `shared` holds a clone.
+    waiters: Arc<()>,
 }
 
 pub struct FairPermit {
     _shared: OwnedSemaphorePermit,
     _share: Option<OwnedSemaphorePermit>,
+    waiters: Weak<()>,
+}
+
+impl FairPermit {
+    /// Whether a call within its share waits for a permit.
+    pub fn is_contended(&self) -> bool {
+        self.waiters.strong_count() > 1
+    }
 }
 
 impl<Caller: Eq + Hash> FairSemaphore<Caller> {
     pub fn new(permit_count: usize) -> Self {
         let shared = Arc::new(Semaphore::new(permit_count));
-        Self { shares: Mutex::default(), permits_per_caller: permit_count.div_ceil(2), shared }
+        Self {
+            shares: Mutex::default(),
+            permits_per_caller: permit_count.div_ceil(2),
+            shared,
+            waiters: Arc::default(),
+        }
     }
 
     pub async fn acquire(&self, caller: Caller) -> FairPermit {
         let share = acquire_permit(self.get_share(caller)).await;
-        FairPermit { _shared: acquire_permit(self.shared.clone()).await, _share: Some(share) }
+        FairPermit { _share: Some(share), ..self.acquire_without_share().await }
     }
 
     /// For a trusted call, to which only the whole limit applies.
     pub async fn acquire_without_share(&self) -> FairPermit {
-        FairPermit { _shared: acquire_permit(self.shared.clone()).await, _share: None }
+        let waiter = self.waiters.clone();
+        let _shared = acquire_permit(self.shared.clone()).await;
+        FairPermit { _shared, _share: None, waiters: Arc::downgrade(&waiter) }
     }
 
     /// Whether a further call of `caller` would wait for its own earlier calls.

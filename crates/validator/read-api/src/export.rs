@@ -1,6 +1,7 @@
 //! A large response body that gives up its memory and its permit at a deadline.
 //!
 //! A connection does not poll a body while its client is not reading, so a timer drops the content.
+//! A client on a slow link may read beyond the deadline, until another call needs the permit.
 
 use std::io::{Error, ErrorKind};
 use std::pin::Pin;
@@ -12,13 +13,21 @@ use bytes::Bytes;
 use hyper::body::{Body, Frame, SizeHint};
 use parking_lot::Mutex;
 use silverbrook_fair_semaphore::FairPermit;
+use tokio::time::{Instant, sleep};
 
 const BASE_TIMEOUT: Duration = Duration::from_secs(5);
 const MIN_BYTES_PER_SECOND: f64 = 500_000.0;
+/// After the deadline, an export ends once its client has taken no frame for this long.
+const MAX_PAUSE: Duration = Duration::from_secs(4);
+const CHECK_INTERVAL: Duration = Duration::from_millis(100);
 /// Each frame is a copy, so that a connection's write queue does not keep the content allocated.
 const FRAME_BYTES: usize = 64 << 10;
 
-type Content = (Vec<u8>, FairPermit);
+struct Content {
+    bytes: Vec<u8>,
+    permit: FairPermit,
+    read_at: Instant,
+}
 
 pub(crate) struct ExportBody {
     /// `None` after the deadline.
@@ -34,20 +43,24 @@ impl ExportBody {
 
     fn with_timeout(bytes: Vec<u8>, permit: FairPermit, timeout: Duration) -> Self {
         let remaining_bytes = bytes.len();
-        let content = Arc::new(Mutex::new(Some((bytes, permit))));
+        let content =
+            Arc::new(Mutex::new(Some(Content { bytes, permit, read_at: Instant::now() })));
         let weak_content = Arc::downgrade(&content);
         tokio::spawn(async move {
-            tokio::time::sleep(timeout).await;
-            if let Some(content) = weak_content.upgrade() {
-                *content.lock() = None;
+            sleep(timeout).await;
+            let is_overdue =
+                |it: &mut Content| it.permit.is_contended() || it.read_at.elapsed() > MAX_PAUSE;
+            while weak_content.upgrade().is_some_and(|it| it.lock().take_if(is_overdue).is_none()) {
+                sleep(CHECK_INTERVAL).await;
             }
         });
         Self { content, remaining_bytes }
     }
 
     fn take_frame(&mut self) -> Result<Frame<Bytes>, Error> {
-        let content = self.content.lock();
-        let (bytes, _) = content.as_ref().ok_or(ErrorKind::TimedOut)?;
+        let mut content = self.content.lock();
+        let Content { bytes, read_at, .. } = content.as_mut().ok_or(ErrorKind::TimedOut)?;
+        *read_at = Instant::now();
         let length = self.remaining_bytes.min(FRAME_BYTES);
         let data = Bytes::copy_from_slice(&bytes[bytes.len() - self.remaining_bytes..][..length]);
         self.remaining_bytes -= length;
@@ -87,6 +100,29 @@ mod tests {
         assert!(permits.is_share_in_use(&()));
         assert_eq!(body.collect().await.unwrap().to_bytes(), expected);
         assert!(!permits.is_share_in_use(&()));
+    }
+
+    #[tokio::test]
+    async fn body_is_read_beyond_the_deadline_until_another_call_waits() {
+        let permits = FairSemaphore::new(1);
+        let permit = permits.acquire("slow").await;
+        let mut body =
+            ExportBody::with_timeout(vec![0; 1000 * FRAME_BYTES], permit, Duration::ZERO);
+        let mut read_slowly = async || {
+            sleep(CHECK_INTERVAL).await;
+            body.take_frame().is_ok()
+        };
+        for _ in 0..5 {
+            assert!(read_slowly().await);
+        }
+        let count_frames = async {
+            let mut frame_count = 0;
+            while read_slowly().await {
+                frame_count += 1;
+                assert!(frame_count < 100, "the other call still waits");
+            }
+        };
+        tokio::join!(permits.acquire("other"), count_frames);
     }
 
     #[tokio::test]
