@@ -17,8 +17,13 @@ use crate::bodies::{SavedSubmission, TransferBody};
 use crate::grants::GrantBody;
 use crate::log_space::{DiskUsage, LogSpace};
 
+/// Lines share a `write` up to this size, which is atomic for a pipe too.
+const MAX_WRITE_BYTES: usize = 4096;
+
 pub struct CallLog {
     path: PathBuf,
+    /// The lines for the next holder of `writer`, each with its token.
+    queue: Mutex<Vec<(String, Vec<u8>)>>,
     writer: Mutex<LogWriter>,
 }
 
@@ -68,7 +73,7 @@ impl CallLog {
         if read_last_byte(&path).is_some_and(|byte| byte != b'\n') {
             writer.append_line(vec![b'\n']);
         }
-        Ok(Self { path, writer: Mutex::new(writer) })
+        Ok(Self { path, queue: Mutex::default(), writer: Mutex::new(writer) })
     }
 
     /// Fails unless the line is written, and the call must then not be sent.
@@ -92,12 +97,39 @@ impl CallLog {
 
     /// A line that cannot be written now is kept until it can.
     pub fn append_event(&self, token: &str, key: &str, event: CallEvent<'_>) {
+        self.queue_event(token, key, event);
+        self.write_queue(&mut self.writer.lock());
+    }
+
+    /// Follow it with [`Self::flush_queue`].
+    pub fn queue_event(&self, token: &str, key: &str, event: CallEvent<'_>) {
         let line = Line { time_ms: get_unix_time_ms(), token, key, event };
         let mut bytes = serde_json::to_vec(&line).expect("a line has only string keys");
         bytes.push(b'\n');
-        let mut writer = self.writer.lock();
-        writer.space.record_write(token, bytes.len() as u64);
-        writer.append_line(bytes);
+        let entry = (token.to_owned(), bytes);
+        self.queue.lock().push(entry);
+    }
+
+    /// The results of a batch come at once. Those that meet a write in progress share the next one.
+    pub async fn flush_queue(&self) {
+        if self.writer.is_locked() {
+            tokio::task::yield_now().await;
+        }
+        self.write_queue(&mut self.writer.lock());
+    }
+
+    fn write_queue(&self, writer: &mut LogWriter) {
+        let (queue, mut lines) = (std::mem::take(&mut *self.queue.lock()), Vec::new());
+        for (token, line) in queue {
+            writer.space.record_write(&token, line.len() as u64);
+            if !lines.is_empty() && lines.len() + line.len() > MAX_WRITE_BYTES {
+                writer.append_line(std::mem::take(&mut lines));
+            }
+            lines.extend(line);
+        }
+        if !lines.is_empty() {
+            writer.append_line(lines);
+        }
     }
 
     pub fn is_refusing_calls(&self) -> bool {
@@ -166,7 +198,7 @@ impl LogWriter {
     }
 }
 
-/// One `write` per line, so several gateways may share the file. After a failure, the part that was
+/// No line is split over two `write`s, so several gateways may share the file. After a failure, the part that was
 /// written is removed from the file if it is still its end, and otherwise from `line`.
 fn write_line(mut file: &File, line: &mut Vec<u8>) -> io::Result<()> {
     let mut written_count = 0;
@@ -221,6 +253,23 @@ mod tests {
         assert!(!is_ready(0, ["busy", "light"]));
         assert!(!is_ready(1_000, ["busy", "idle"]));
         assert!(is_ready(100_000, ["busy", "idle"]), "space was freed");
+    }
+
+    #[tokio::test]
+    async fn queued_lines_are_written_whole_and_before_later_ones() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let log = CallLog::open(file.path().to_owned()).unwrap();
+        let keys = Vec::from_iter((0..200).map(|index: u32| index.to_string()));
+        for (index, key) in keys.iter().enumerate() {
+            match index {
+                150 => log.append_event("desk", key, CallEvent::OpenAccount),
+                _ => log.queue_event("desk", key, CallEvent::OpenAccount),
+            }
+        }
+        log.flush_queue().await;
+        let parse_line = |line| serde_json::from_str::<serde_json::Value>(line).unwrap();
+        let text = std::fs::read_to_string(file.path()).unwrap();
+        assert_eq!(Vec::from_iter(text.lines().map(|line| parse_line(line)["key"].take())), keys);
     }
 
     #[test]

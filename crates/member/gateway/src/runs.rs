@@ -145,9 +145,9 @@ pub async fn submit_run(
     let Run { gateway, caller, query, .. } = &*run;
     match &outcomes {
         Ok(RunOutcomes::Saved(record)) if !query.dry_run => {
-            caller.record_result(gateway, Ok(&SavedSubmission::from(&**record)), start);
+            caller.record_result(gateway, Ok(&SavedSubmission::from(&**record)), start).await;
         }
-        Err(problem) if !query.dry_run => caller.record_result(gateway, Err(problem), start),
+        Err(problem) if !query.dry_run => caller.record_result(gateway, Err(problem), start).await,
         _ => {}
     }
     Ok(run.create_response(&outcomes?))
@@ -208,7 +208,7 @@ impl Run {
                 ErrorCode::ResultPending | ErrorCode::RequestConflict => return,
                 _ => {
                     gateway.late_results.cancel_task(caller.token.owner, &caller.key);
-                    return caller.log_result(gateway, Err(&problem));
+                    return caller.log_result(gateway, Err(&problem)).await;
                 }
             }
         }

@@ -155,19 +155,19 @@ impl Caller {
         let record =
             access.submit_call(call).await.and_then(|status| convert_status(gateway, status));
         let result = record.map(|record| SavedSubmission::from(&*record));
-        self.record_result(gateway, result.as_ref(), start);
+        self.record_result(gateway, result.as_ref(), start).await;
         result.map(Json)
     }
 
     /// Writes the result of a call that began at `start` to the metrics and the call log.
-    pub fn record_result(
+    pub async fn record_result(
         &self,
         gateway: &Gateway,
         result: Result<&SavedSubmission, &Problem>,
         start: Instant,
     ) {
         gateway.metrics.record_submission(result.err(), start.elapsed());
-        self.log_result(gateway, result);
+        self.log_result(gateway, result).await;
         // A refusal of this call says nothing about an earlier one with its key.
         let is_unresolved = |problem: &Problem| match problem.code {
             ErrorCode::ResultPending => true,
@@ -179,10 +179,11 @@ impl Caller {
         }
     }
 
-    pub fn log_result(&self, gateway: &Gateway, result: Result<&SavedSubmission, &Problem>) {
+    pub async fn log_result(&self, gateway: &Gateway, result: Result<&SavedSubmission, &Problem>) {
         if let Some(log) = self.get_call_log(gateway) {
             let event = result.map_or_else(CallEvent::Error, CallEvent::Saved);
-            log.append_event(&self.token.name, self.key.as_str(), event);
+            log.queue_event(&self.token.name, self.key.as_str(), event);
+            log.flush_queue().await;
         }
     }
 

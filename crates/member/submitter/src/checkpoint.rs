@@ -23,6 +23,12 @@ impl Checkpoints {
         Self { next: Mutex::new((1, Vec::new())), requested: Notify::new(), stored }
     }
 
+    /// Starts to store the verified height, before the calls that need it are resolved. A connection
+    /// wakes hundreds of them in a row, and a checkpoint that the first requests starts after the last.
+    pub fn request_checkpoint(&self) {
+        self.requested.notify_one();
+    }
+
     /// `height` must be verified.
     pub async fn store_height(&self, height: Height) {
         if self.stored.borrow().1 < height {

@@ -351,6 +351,9 @@ fn resolve_calls(state: &State, records: Records) -> Result<()> {
     for (key, record) in records {
         let call = state.pending.lock().remove(&key);
         if let Some(call) = call {
+            if stored_keys.is_empty() {
+                state.checkpoints.request_checkpoint();
+            }
             stored_keys.push(key);
             call.set_resolution(Resolution::Saved(Arc::new(record)));
         }

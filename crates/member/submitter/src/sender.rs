@@ -170,6 +170,7 @@ async fn send_request(
             Completion::Saved(saved) => {
                 let is_refusal = calls[0].submission().is_refusal();
                 if !is_refusal {
+                    state.checkpoints.request_checkpoint();
                     resolve_from_receipt(calls, &saved);
                 }
                 if is_refusal || budget.is_some() {
