@@ -13,12 +13,25 @@ In four of six runs on 100 real validators, the slowest 1% lost 212 to 261 ms be
 | **Always ask one other validator, once** | Chosen. One cheap call for each request, whatever is late, and at most 2,500 a second from one process |
 
 The call names `since_ms`, so the validator's request filter answers it without a look-up. The client knows no sites. It replaces a secondary that is
-often over 25 ms later than the first receipt, which measures distance, steal and honesty at once. A receipt from the secondary blames nobody, because
-the own validator has evidently forwarded the request.
+often over 25 ms later than the first receipt, which measures distance, steal and honesty at once. A receipt from the secondary blames nobody, and moves no route.
 
-**A request that is stuck in a starved validator** was left to the hedge. In those four runs, the slowest 1% reached their validator 4 to 10 ms later than
-typical ones and were cut 22 to 44 ms later. To act sooner than a hedge, the client would need an acknowledgement of each admission, and its copies
-would be most numerous when every validator is busy.
+## A request that is stuck in a starved validator
+
+Wrong guess: that the hedge is enough. In those four runs, the slowest 1% were cut only 22 to 44 ms later than typical ones. But once receipts came from the secondary, two runs on 100 real validators
+had a worst member's p99 of 601 and 865 ms. The slowest sampled transfers of those members had waited 160 to 430 ms between their arrival and the cut, against 48.
+
+| Option | Result |
+| --- | --- |
+| An acknowledgement of each admission, and a copy if it is late | A further call, and most copies when every validator is busy |
+| Send to the secondary instead | No further work, but a faulty secondary then costs a hedge delay, and the member loses its own share |
+| **Send to both for 5 s after the own receipt has lagged by 120 ms** | Chosen. It stops when finality takes over 300 ms, and omits large and queued requests |
+
+`case steady --validators 100 --steal 120 --leader large --duration 14 --seeds 4 --library-clients --requests 1000`, simulated, with only this rule switched:
+
+| From second 11 | Off | On |
+| --- | --- | --- |
+| p50, ms | 342, 314, 322, 303 | 330, 312, 319, 299 |
+| p99, ms | 595, 410, 430, 481 | 459, 391, 404, 376 |
 
 ## Faulty validators in a row
 

@@ -274,9 +274,13 @@ impl Client {
                     if attempts.0.len() > 1 {
                         break value;
                     }
-                    // The only validator that was called has forwarded the request, so it is not at
-                    // fault. Cancelling its call would reset the stream, or close an HTTP/1.1 connection.
-                    tokio::spawn(timeout(SILENCE_GRACE_PERIOD, async move { attempts.wait_for_all().await }));
+                    // The route stays, because nothing has been late. Cancelling the call would reset
+                    // its stream, or close an HTTP/1.1 connection.
+                    let (route, won_at) = (route.clone(), Instant::now());
+                    tokio::spawn(async move {
+                        _ = timeout(SILENCE_GRACE_PERIOD, attempts.wait_for_all()).await;
+                        route.secondary.record_entry_lag(won_at.elapsed());
+                    });
                     return Ok(value);
                 }
                 () = sleep_until(wake_at) => match timer {

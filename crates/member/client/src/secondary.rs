@@ -7,13 +7,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use silverbrook_api::{ReceiptQuery, paths};
-use silverbrook_hedging::{SILENCE_GRACE_PERIOD, Secondary};
+use silverbrook_api::{ReceiptQuery, RequestStatus, paths};
+use silverbrook_hedging::{FinalityDelay, SILENCE_GRACE_PERIOD, Secondary};
 use silverbrook_types::ValidatorIndex;
 use silverbrook_types::limits::MAX_EXPIRY_MS;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout};
 
+use crate::backlog::BacklogEntry;
 use crate::history::append_query;
 use crate::submit::Submission;
 use crate::transport::MAX_SMALL_BODY_BYTES;
@@ -33,6 +34,19 @@ impl RouteSecondary {
     pub(crate) fn enable_calls(&self) {
         self.0.lock().get_or_insert_with(|| (Secondary::default(), Instant::now()));
     }
+
+    pub(crate) fn record_entry_lag(&self, lag: Duration) {
+        if let Some((secondary, origin)) = &mut *self.0.lock() {
+            secondary.record_entry_lag(origin.elapsed(), lag);
+        }
+    }
+
+    fn needs_request(&self, delay: FinalityDelay, entry: &BacklogEntry) -> bool {
+        let has_lag = self.0.lock().as_ref().is_some_and(|(secondary, origin)| {
+            secondary.needs_request(origin.elapsed(), delay, entry.count_operations())
+        });
+        has_lag && !entry.is_queued()
+    }
 }
 
 impl Client {
@@ -41,13 +55,17 @@ impl Client {
     pub(crate) fn request_secondary_receipt(
         &self,
         submission: &Arc<Submission>,
+        backlog_entry: &BacklogEntry,
         entry_validator: Option<ValidatorIndex>,
     ) -> oneshot::Receiver<VerifiedReceipt> {
         let (sender, receiver) = oneshot::channel();
         if let Some(validator) = self.select_secondary(entry_validator) {
             let (client, submission) = (self.clone(), submission.clone());
+            let delay = *self.shared.finality_delay.lock();
+            let sends_request = self.route.secondary.needs_request(delay, backlog_entry);
             tokio::spawn(async move {
-                let lag = client.deliver_receipt(validator, &submission, sender).await;
+                let call = client.wait_for_receipt(validator, &submission, sends_request);
+                let lag = deliver_receipt(call, sender).await;
                 if let Some((secondary, _)) = &mut *client.route.secondary.0.lock() {
                     secondary.record_lag(validator, lag);
                 }
@@ -77,37 +95,43 @@ impl Client {
         Some(validator)
     }
 
-    /// Returns the lag for [`Secondary::record_lag`].
-    async fn deliver_receipt(
-        &self,
-        validator: ValidatorIndex,
-        submission: &Submission,
-        mut sender: oneshot::Sender<VerifiedReceipt>,
-    ) -> Option<Duration> {
-        let mut call = std::pin::pin!(self.wait_for_receipt(validator, submission));
-        tokio::select! {
-            result = &mut call => {
-                _ = sender.send(result.ok()?);
-                Some(Duration::ZERO)
-            }
-            () = sender.closed() => {
-                let first_receipt_at = Instant::now();
-                timeout(SILENCE_GRACE_PERIOD, call).await.ok()?.ok()?;
-                Some(first_receipt_at.elapsed())
-            }
-        }
-    }
-
     async fn wait_for_receipt(
         &self,
         validator: ValidatorIndex,
         submission: &Submission,
+        sends_request: bool,
     ) -> Result<VerifiedReceipt, CallError> {
-        let request = &submission.signed.request;
+        let (request, endpoint) = (&submission.signed.request, self.get_endpoint(validator));
+        // A validator that refuses the request can still give its receipt.
+        if sends_request
+            && let Ok(RequestStatus::Saved(receipt)) =
+                endpoint.post_attempt(paths::REQUESTS, submission.body.clone(), None).await
+        {
+            return self.verify_receipt(request.clone(), submission.digest, *receipt).await;
+        }
         let since_ms = request.expiry_ms.saturating_sub(MAX_EXPIRY_MS);
         let query = ReceiptQuery { since_ms, wait_ms: None };
         let path = append_query(&paths::format_receipt(request.key), &query);
-        let receipt = self.get_endpoint(validator).get_borsh(&path, MAX_SMALL_BODY_BYTES).await?;
+        let receipt = endpoint.get_borsh(&path, MAX_SMALL_BODY_BYTES).await?;
         self.verify_receipt(request.clone(), submission.digest, receipt).await
+    }
+}
+
+/// Returns the lag for [`Secondary::record_lag`].
+async fn deliver_receipt(
+    call: impl Future<Output = Result<VerifiedReceipt, CallError>>,
+    mut sender: oneshot::Sender<VerifiedReceipt>,
+) -> Option<Duration> {
+    let mut call = std::pin::pin!(call);
+    tokio::select! {
+        result = &mut call => {
+            _ = sender.send(result.ok()?);
+            Some(Duration::ZERO)
+        }
+        () = sender.closed() => {
+            let first_receipt_at = Instant::now();
+            timeout(SILENCE_GRACE_PERIOD, call).await.ok()?.ok()?;
+            Some(first_receipt_at.elapsed())
+        }
     }
 }

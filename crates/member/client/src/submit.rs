@@ -35,7 +35,7 @@ const RESOLUTION_RETRY_DELAY: Duration = Duration::from_secs(1);
 pub(crate) struct Submission {
     pub(crate) signed: Arc<SignedRequest>,
     pub(crate) digest: Digest,
-    body: Bytes,
+    pub(crate) body: Bytes,
     was_sent: AtomicBool,
     first_upload: UploadProgress,
 }
@@ -131,7 +131,7 @@ impl Client {
             BacklogEntry::new(&self.route.backlog, submission.signed.request.operations.len());
         let (initial_count, was_queued) = (entry.count_operations_ahead(), entry.is_queued());
         let first_validator = self.route.select_validator(&self.shared.suspensions, |_| false);
-        let secondary_receipt = self.request_secondary_receipt(submission, first_validator);
+        let secondary_receipt = self.request_secondary_receipt(submission, &entry, first_validator);
         let secondary_result = async {
             match secondary_receipt.await {
                 Ok(receipt) => Response::Saved(Box::new(receipt)),

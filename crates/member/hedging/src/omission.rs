@@ -10,7 +10,7 @@ use crate::ORDERING_DELAY;
 
 const ORDERING_DELAY_MS: u64 = ORDERING_DELAY.as_millis() as u64;
 /// Half of a full request. A larger one suggests an overload or a slow link, which its copies would worsen.
-const MAX_OPERATION_COUNT: usize = 512;
+pub(crate) const MAX_OPERATION_COUNT: usize = 512;
 /// After this many, the leader is the likely cause.
 const MAX_FAN_OUT_COUNT: u32 = 3;
 /// The least time between two reads of the ledger's height by one client.

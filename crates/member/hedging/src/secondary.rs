@@ -1,14 +1,20 @@
-//! Chooses the *secondary*: the validator that a client also asks for each receipt, without sending it
-//! the request.
+//! Chooses the *secondary*: the validator that a client also asks for each receipt.
 //!
 //! The first valid receipt counts, so a validator on a starved host does not delay its member. The
 //! call is made whether or not anything is late, so a late ledger gets no further work. A secondary
 //! that is often slower than the first receipt is replaced, which ends at a nearby, correct one.
+//!
+//! A starved validator also forwards late. So while the secondary's receipts are far ahead of those of
+//! the *entry* validator, which gets the requests, the call carries the request too. That ends when
+//! the ledger is late.
 
 use std::time::Duration;
 
 use rand::Rng;
 use rand::seq::IteratorRandom;
+
+use crate::omission::MAX_OPERATION_COUNT;
+use crate::{FinalityDelay, MIN_HEDGE_DELAY};
 
 /// A receipt is late if it follows the first one by more. Validators of one site differ by less.
 const MAX_LAG: Duration = Duration::from_millis(25);
@@ -18,6 +24,9 @@ const MAX_PENALTY: u32 = 3 * LATE_PENALTY;
 /// Each replacement opens a connection, so each in a row lengthens the least tenure by this.
 const TENURE_STEP: Duration = Duration::from_millis(300);
 const MAX_MIN_TENURE: Duration = Duration::from_secs(10);
+/// An entry validator that lags by more counts as starved for `STARVATION_PERIOD`.
+const MAX_ENTRY_LAG: Duration = Duration::from_millis(120);
+const STARVATION_PERIOD: Duration = Duration::from_secs(5);
 
 /// Each `now` is the time since any fixed instant.
 #[derive(Clone, Debug, Default)]
@@ -26,6 +35,7 @@ pub struct Secondary<V> {
     current: Option<(V, Duration)>,
     penalty: u32,
     min_tenure: Duration,
+    entry_starved_until: Duration,
 }
 
 impl<V: Copy + Eq> Secondary<V> {
@@ -54,8 +64,27 @@ impl<V: Copy + Eq> Secondary<V> {
             return previous.filter(|&validator| is_usable(validator));
         };
         let min_tenure = (self.min_tenure + TENURE_STEP).min(MAX_MIN_TENURE);
-        *self = Self { current: Some((next, now)), penalty: 0, min_tenure };
+        (self.current, self.penalty, self.min_tenure) = (Some((next, now)), 0, min_tenure);
         Some(next)
+    }
+
+    /// `lag` is the time from the secondary's receipt to that of the only validator that got the request.
+    pub fn record_entry_lag(&mut self, now: Duration, lag: Duration) {
+        if lag > MAX_ENTRY_LAG {
+            self.entry_starved_until = now + STARVATION_PERIOD;
+        }
+    }
+
+    /// Whether a new request that is behind no backlog of its member goes to the secondary too.
+    pub fn needs_request(
+        &self,
+        now: Duration,
+        delay: FinalityDelay,
+        operation_count: usize,
+    ) -> bool {
+        now < self.entry_starved_until
+            && delay.get_expected_latency() <= MIN_HEDGE_DELAY
+            && operation_count <= MAX_OPERATION_COUNT
     }
 
     /// `lag` is the time from a request's first receipt to that of `validator`, and `None` if it gave
@@ -115,6 +144,24 @@ mod tests {
         let mut last_minute = run_requests(0, 6000, |_, _| Some(40)).split_off(4800);
         last_minute.dedup();
         assert!((6..=7).contains(&last_minute.len()), "{last_minute:?}");
+    }
+
+    #[test]
+    fn secondary_gets_small_requests_only_while_the_entry_lags_and_the_ledger_is_fast() {
+        let [fast, slow] = [150, 400].map(|sample_ms| {
+            let mut delay = FinalityDelay::default();
+            (0..50).for_each(|_| delay.record_sample(Duration::from_millis(sample_ms)));
+            delay
+        });
+        let (mut secondary, now) = (Secondary::<u16>::default(), Duration::from_secs(1));
+        secondary.record_entry_lag(now, MAX_ENTRY_LAG);
+        assert!(!secondary.needs_request(now, fast, 1));
+        secondary.record_entry_lag(now, 2 * MAX_ENTRY_LAG);
+        assert!(secondary.needs_request(now, fast, 1));
+        assert!(
+            !secondary.needs_request(now, slow, 1) && !secondary.needs_request(now, fast, 1024)
+        );
+        assert!(!secondary.needs_request(now + STARVATION_PERIOD, fast, 1));
     }
 
     #[test]

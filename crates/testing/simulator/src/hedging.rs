@@ -37,6 +37,8 @@ pub struct MemberClient {
 pub enum HedgingEvent {
     /// The receipt from this machine reaches the client.
     SecondaryReceipt(usize),
+    /// The request reaches this machine, which is the secondary.
+    SecondaryRequest(usize),
     SecondaryTimeout,
     CheckProgress(Box<OmissionDetector>),
 }
@@ -109,8 +111,19 @@ impl Simulation<'_> {
             || client.signers.iterate_signers().map(ValidatorIndex::as_usize),
             &mut self.rng,
         );
+        if let (Some(machine), Some(signed)) = (request.secondary_machine, &request.unresolved)
+            && request.backlog_position.is_none()
+            && client.secondary.needs_request(
+                Duration::from_millis(self.now_ms),
+                client.finality_delay,
+                signed.request.operations.len(),
+            )
+        {
+            let delay_ms = get_site_delay_ms(machine, request.key.member.as_usize());
+            self.schedule(delay_ms, Event::Hedging(index, HedgingEvent::SecondaryRequest(machine)));
+        }
         // A faulty machine gives no receipt.
-        if let Some(machine) = request.secondary_machine
+        if let Some(machine) = self.clients.requests[index].secondary_machine
             && self.machines[machine].is_honest
             && let Some(process) = &mut self.machines[machine].process
         {
@@ -133,6 +146,19 @@ impl Simulation<'_> {
             false
         });
         self.machines[machine].process_mut().receipt_reads = reads;
+    }
+
+    /// `machine` gives a receipt for the request at `index`, which may have one already.
+    pub fn record_entry_lag(&mut self, index: usize, machine: usize) {
+        let request = &self.clients.requests[index];
+        if let Some(resolved_ms) =
+            request.resolved_ms.filter(|_| request.called_machines == [machine])
+        {
+            let [now, lag] = [self.now_ms, self.now_ms - resolved_ms].map(Duration::from_millis);
+            self.clients.members[request.key.member.as_usize()]
+                .secondary
+                .record_entry_lag(now, lag);
+        }
     }
 
     /// The request at `index` has its result.
@@ -158,6 +184,12 @@ impl Simulation<'_> {
     pub fn handle_hedging_event(&mut self, index: usize, event: HedgingEvent) {
         let lag_ms = match event {
             HedgingEvent::CheckProgress(detector) => return self.check_progress(index, detector),
+            HedgingEvent::SecondaryRequest(machine) => {
+                let signed = self.clients.requests[index].unresolved.clone();
+                return signed
+                    .into_iter()
+                    .for_each(|it| self.push_input(machine, Input::Request(it)));
+            }
             HedgingEvent::SecondaryTimeout => None,
             HedgingEvent::SecondaryReceipt(machine) => {
                 let height = self.machines[machine].disk.get_height();

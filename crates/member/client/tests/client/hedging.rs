@@ -21,12 +21,29 @@ async fn receipt_comes_from_the_secondary_without_a_second_submission_and_reads_
     assert!(ledger.records.lock().receipt_reads.is_empty(), "a first request needs one connection");
     ledger.records.lock().behaviours[0] = Lagging;
     ledger.records.lock().submissions.clear();
-    for _ in 0..3 {
-        submit_transfer(&client, &signer).await;
-    }
-    assert_eq!((ledger.count_submissions(0), count_all_submissions(&ledger)), (3, 3));
+    submit_transfer(&client, &signer).await;
+    assert_eq!((ledger.count_submissions(0), count_all_submissions(&ledger)), (1, 1));
     let read = client.get_account(AccountId(1), Height(0), TIMEOUT).await.unwrap();
-    assert_eq!(read.account().unwrap().balance, Amount(INITIAL_BALANCE + 20));
+    assert_eq!(read.account().unwrap().balance, Amount(INITIAL_BALANCE + 10));
+}
+
+#[tokio::test]
+async fn secondary_gets_the_request_too_while_the_own_validator_lags() {
+    let (ledger, client, signer) = start_ledger([Honest; 4]).await;
+    submit_transfer(&client, &signer).await;
+    ledger.records.lock().behaviours[0] = Lagging;
+    for _ in 0..200 {
+        let (start, read_count) = (Instant::now(), ledger.records.lock().receipt_reads.len());
+        let saved = submit_transfer(&client, &signer).await;
+        let (records, request) = (ledger.records.lock(), saved.receipt().request());
+        assert_eq!(records.executed.iter().filter(|it| it.key == request.key).count(), 1);
+        let is_copy = |it: &(usize, Instant, _)| it.0 != 0 && it.1 >= start;
+        // A hedge would follow a read of the receipt.
+        if records.submissions.iter().any(is_copy) && records.receipt_reads.len() == read_count {
+            return;
+        }
+    }
+    panic!("no request went to the secondary");
 }
 
 #[tokio::test]
