@@ -78,6 +78,8 @@ time. The current rules and figures are in [docs/](../docs), and [bugs/](bugs/RE
 - [Storage: two logs, and segments that may overlap](storage.md)
 - [The history index](history-index.md)
 - [A validator keeps its own member's history](own-log.md)
+- [History that stays usable for years](history-at-scale.md)
+- [A mirror, and reads that need no replica](mirror.md)
 - [Backups, retention and output files](backups-and-retention.md)
 - [Absence is no evidence: manifests](manifests.md)
 - [Freezing the formats](format-freeze.md)

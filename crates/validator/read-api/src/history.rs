@@ -10,7 +10,7 @@ use silverbrook_api::server::{Path, ProblemResponse, Query, respond_with_stateme
 use silverbrook_api::{
     AccountRecord, DEFAULT_PAGE_ENTRIES, EmptyQuery, ErrorCode, FeedEntry, FeedPage, FeedQuery,
     HeadersQuery, MAX_HEADER_COUNT, OperationRecord, Problem, ReadQuery, RequestRecord,
-    StatementPage, StatementQuery, TermFields, TransferFields, paths,
+    StatementFormat, StatementPage, StatementQuery, TermFields, TransferFields, paths,
 };
 use silverbrook_audit::Bundle;
 use silverbrook_storage::{self as storage, BalanceAnchor};
@@ -75,7 +75,7 @@ pub(crate) async fn get_statement(
     Query(query): Query<StatementQuery>,
     version: Version,
 ) -> Result<Response, Problem> {
-    let epochs = api.handles.epochs.clone();
+    let (epochs, encoder) = (api.handles.epochs.clone(), api.clone());
     let read_page = move |query| {
         let api = api.clone();
         async move {
@@ -85,6 +85,11 @@ pub(crate) async fn get_statement(
                 .map_err(|ApiError(problem)| problem)
         }
     };
+    if query.format == StatementFormat::Json {
+        query.check_cursor()?;
+        let page = read_page(query).await?;
+        return encode_page(&encoder, page.entries.len(), page).await.map_err(|error| error.0);
+    }
     respond_with_statement(version, query, None, epochs, read_page).await
 }
 
@@ -172,10 +177,23 @@ pub(crate) async fn get_feed(
     State(api): ApiState,
     Path(member): Path<MemberIndex>,
     Query(query): Query<FeedQuery>,
-) -> Result<Json<FeedPage>, ApiError> {
+) -> Result<Response, ApiError> {
     api.check_member(member)?;
     let read = |pruned_end| read_kept_feed(&api, member, query.clone(), pruned_end);
-    read_kept_history(|| api.handles.storage.find_feed_start(member), read).await
+    let page = read_kept_history(|| api.handles.storage.find_feed_start(member), read).await?;
+    encode_page(&api, page.entries.len(), page).await
+}
+
+/// A long page takes a millisecond to encode, for which no submission on the runtime may wait.
+async fn encode_page(
+    api: &ReadApi,
+    entry_count: usize,
+    page: impl serde::Serialize + Send + 'static,
+) -> Result<Response, ApiError> {
+    match entry_count {
+        ..=DEFAULT_PAGE_ENTRIES => Ok(Json(page).into_response()),
+        _ => api.run_bulk(|_, _| Ok(Json(page).into_response())).await,
+    }
 }
 
 async fn read_kept_feed(
@@ -183,17 +201,17 @@ async fn read_kept_feed(
     member: MemberIndex,
     query: FeedQuery,
     pruned_end: Option<Height>,
-) -> Result<Json<FeedPage>, ApiError> {
+) -> Result<FeedPage, ApiError> {
     let Some((first_height, query)) = pruned_end
         .and_then(|end| Some((end, query.skip_pruned(end, api.handles.epochs.get_timeline())?)))
     else {
-        return read_feed_page(api, member, query).await.map(Json);
+        return read_feed_page(api, member, query).await;
     };
     let mut page = read_feed_page(api, member, query.clone()).await?;
     while let Some(next_query) = page.continue_search(&query) {
         page = read_feed_page(api, member, next_query).await?;
     }
-    page.mark_pruned(&query, first_height).map(Json).map_err(ApiError)
+    page.mark_pruned(&query, first_height).map_err(ApiError)
 }
 
 async fn read_feed_page(
