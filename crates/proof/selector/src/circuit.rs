@@ -1,7 +1,5 @@
 //! The batch proof of each circuit, and its cost.
 
-use std::sync::LazyLock;
-
 use silverbrook_executor::Witness;
 use silverbrook_stark::preemption::UrgentProof;
 use silverbrook_stark::speed::measure_permutation_ns;
@@ -95,15 +93,15 @@ impl Circuit {
         }
     }
 
-    /// The CPU time that aggregating one batch takes on this processor. The first call measures it for about 10 ms.
+    /// The CPU time that aggregating one batch takes on this processor. The first call measures it for about 10 ms, and
+    /// later ones can lower the result.
     pub fn estimate_aggregation_core_ms(self) -> u64 {
-        static PERMUTATION_NS: LazyLock<f64> = LazyLock::new(measure_permutation_ns);
         // The whole cost, in multiples of the hashing that dominates it (journal/batch-size.md).
         let million_permutations = match self {
             Self::V1 => 9.0,
             Self::V2 => 6.0,
         };
-        (million_permutations * *PERMUTATION_NS) as u64
+        (million_permutations * measure_permutation_ns()) as u64
     }
 
     /// The working memory of one step, with its key.

@@ -78,13 +78,13 @@ fn o5_few_threads_stretch_only_the_interval_of_batches_that_are_not_full() {
 fn o5_small_ledger_shortens_the_interval_only_while_it_can_aggregate_that_rate() {
     // The validators, their interval, their cost, whether they lag, and the intervals of full and of small batches.
     for (size, batch_interval_ms, batch_core_ms, is_behind, expected_ms) in [
-        (4, 60, 288, false, (30, 33)),
-        (4, 60, 480, false, (50, 50)),
-        (4, 60, 672, false, (60, 70)),
+        (4, 60, 240, false, (30, 33)),
+        (4, 60, 396, false, (50, 50)),
+        (4, 60, 555, false, (60, 70)),
         (4, 60, 2000, false, (60, 100)),
         (4, 60, 300, true, (60, 100)),
         (4, 200, 300, false, (200, 200)),
-        (10, 60, 600, false, (30, 33)),
+        (10, 60, 550, false, (30, 33)),
         (10, 60, 600, true, (60, 60)),
         (25, 60, 600, true, (30, 33)),
     ] {
