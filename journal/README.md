@@ -42,6 +42,7 @@ time. The current rules and figures are in [docs/](../docs), and [bugs/](bugs/RE
 - [One permutation across the lanes of a register](single-permutation.md)
 - [Proving beside other threads](prover-contention.md)
 - [Keeping the top of a step key's tree](tree-tops.md)
+- [Latency on one machine, and the class on real hosts](one-machine-latency.md)
 - [CPU time and overload on one machine](one-machine-cpu.md)
 - [Circuit 2 in the validator](circuit-selection.md)
 - [Recursion for circuit 2](recursion-2.md)
