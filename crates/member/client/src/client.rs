@@ -234,8 +234,7 @@ impl Client {
     ) -> Result<SharedCertificate, CallError> {
         let epoch = certificate.statement.epoch;
         self.require_epoch(epoch).await?;
-        let verified = self.shared.certificates.verify_certificate(certificate, self.epochs());
-        let verified = verified.await?;
+        let verified = self.shared.certificates.verify_certificate(certificate, self.epochs())?;
         // The new certificate may replace the only evidence of a discarded height.
         if self.get_highest_header().is_some_and(|header| header.epoch != epoch) {
             self.find_discarded_height();
