@@ -25,6 +25,7 @@ time. The current rules and figures are in [docs/](../docs), and [bugs/](bugs/RE
 - [Recovery from a stall, packet loss and a retry storm](backlog-recovery.md)
 - [Pacing by the quorum, and less work for slow validators](pacing.md)
 - [Small batches while the quorum and aggregation keep up](batch-size.md)
+- [The leader's load, windows and overload](leader-load.md)
 - [Broadcast of batches and proofs](broadcast.md)
 - [The prover broadcasts its own proof](prover-broadcast.md)
 - [Junk proofs, and the slowest validator](junk-proofs-and-slow-validators.md)
