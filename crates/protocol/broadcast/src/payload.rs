@@ -72,6 +72,14 @@ impl OutgoingPayload {
 }
 
 impl IncomingPayload {
+    /// The length of the decoded payload.
+    pub fn count_bytes(&self) -> usize {
+        match &self.0 {
+            Parts::Whole(payload) => payload.len(),
+            Parts::Shards { length, .. } => *length,
+        }
+    }
+
     /// An error is the fault of the origin of `topic`.
     pub fn decode(self, topic: Topic) -> Result<Arc<Vec<u8>>, BroadcastError> {
         match self.0 {

@@ -1,4 +1,4 @@
-//! Messages that wait for a worker to verify their certificates.
+//! Messages that wait until their certificates are verified, by a worker if there are many.
 //!
 //! One job runs at a time, so a certificate that many peers send is verified once. It takes those of
 //! all waiting messages, so a message waits for at most two jobs, however slowly the machine runs them.
@@ -86,6 +86,11 @@ impl CertificateQueue {
 }
 
 impl UnverifiedCertificates {
+    /// The ordering certificates of one message count as one.
+    pub fn count_certificates(&self) -> usize {
+        usize::from(self.ordering.is_some()) + self.finality.len()
+    }
+
     /// Verifies nothing of a sender after its first invalid certificate.
     pub fn verify(self, committee: &Committee) -> CertificateVerdict {
         let mut verdict = CertificateVerdict::default();

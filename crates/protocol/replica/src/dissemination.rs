@@ -31,6 +31,8 @@ use crate::{Context, Item, Message};
 
 /// What a validator relays, of the 125 MB/s of the reference link.
 const RELAY_BYTES_PER_SECOND: u64 = 80_000_000;
+/// Decoding a payload of up to this size takes less time than a job's waits for a core.
+const MAX_INLINE_BYTES: usize = 256 << 10;
 /// In a larger committee, each peer's part of that fits its budget until gossip has spread the term.
 const MAX_ANNOUNCING_SIZE: usize = 128;
 
@@ -149,6 +151,12 @@ impl Dissemination {
             match output {
                 BroadcastOutput::Send { to, message } => {
                     self.relay_shard(view, to, message, outbox)
+                }
+                BroadcastOutput::Deliver { origin, topic, payload }
+                    if payload.count_bytes() <= MAX_INLINE_BYTES =>
+                {
+                    let members = &view.context.members;
+                    self.events.push_back(decode_delivery(members, origin, topic, payload))
                 }
                 BroadcastOutput::Deliver { origin, topic, payload } => {
                     outbox.start_job(Task::Decode { origin, topic, payload })
