@@ -19,6 +19,7 @@ time. The current rules and figures are in [docs/](../docs), and [bugs/](bugs/RE
 - [Finality after one quorum certificate](early-finality.md)
 - [Six halts from the protocol review](halts.md)
 - [Proposing ahead of the round](pipelining.md)
+- [Pipelined rounds](pipelined-rounds.md)
 - [Leader terms beside Jolteon rounds](leader-terms.md)
 - [The leader names the provers](prover-assignment.md)
 - [Ranking provers and sizing batches](prover-scheduling.md)

@@ -457,15 +457,13 @@ impl Model for Ordering {
             return;
         }
         let certified = self.list_certified(state);
-        let observations = certified.iter().copied().map(Action::Observe);
-        let timeouts = self.timeout_leads.clone().flat_map(|lead| {
-            let after_rounds =
-                (1..self.round_count).map(move |round| Action::TimeOutAfterRound(round, lead));
-            certified
-                .iter()
-                .map(move |&block| Action::TimeOutAfterBlock(block, lead))
-                .chain(after_rounds)
+        let leads = || self.timeout_leads.clone();
+        let observations = certified.iter().flat_map(|&block| {
+            let timeouts = leads().map(move |lead| Action::TimeOutAfterBlock(block, lead));
+            std::iter::once(Action::Observe(block)).chain(timeouts)
         });
+        let timeouts = (1..self.round_count)
+            .flat_map(|round| leads().map(move |lead| Action::TimeOutAfterRound(round, lead)));
         let votes = self.list_votes(state, &certified).into_iter();
         for action in votes.chain(observations).chain(timeouts) {
             let indexes = usize::from(state.is_in_next_epoch)..state.validators.len();

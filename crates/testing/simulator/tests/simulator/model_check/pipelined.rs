@@ -44,7 +44,7 @@ fn create_loss_model(variant: Variant) -> Ordering {
 }
 
 fn create_random_model(variant: Variant, tips: Tips) -> Ordering {
-    Ordering::with_pipeline_depth(variant, tips, 4, 8, get_production_depth())
+    Ordering::with_pipeline_depth(variant, tips, 4, 9, get_production_depth())
 }
 
 #[test]
@@ -83,7 +83,7 @@ fn wiped_validator_skips_exactly_the_rounds_that_it_may_have_signed() {
 }
 
 #[test]
-fn pipelined_votes_never_fork_in_random_executions_of_eight_rounds_with_a_disk_fault() {
+fn pipelined_votes_never_fork_in_random_executions_of_nine_rounds_with_a_disk_fault() {
     let expected =
         [COMMIT, COMMIT_OF_NONE, COMMIT_OF_SEVERAL, EARLY_FINALITY, PIPELINED_FINALITY, REJOIN];
     let model = create_random_model(Variant::Production, LARGE_TREE);
