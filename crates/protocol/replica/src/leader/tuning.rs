@@ -39,6 +39,8 @@ pub struct PacingTuning {
     pub trailing_delay_ms: u64,
     pub trailing_check_ms: u64,
     pub trailing_delay_factor: u64,
+    /// O6: a validator checks no batch while it has yet to verify the proofs of more certified heights than this.
+    pub max_voter_lag: u64,
     /// S8: the leader proposes a batch at once while fewer rounds than this run.
     pub max_running_rounds: usize,
     /// F5: a collector sends at most one message of sums per this interval.
@@ -86,6 +88,7 @@ impl Default for PacingTuning {
             trailing_delay_ms: 100,
             trailing_check_ms: 20,
             trailing_delay_factor: 2,
+            max_voter_lag: 4,
             max_running_rounds: 4,
             sum_interval_ms: 8,
             max_overdue_ms: 750,
