@@ -93,7 +93,8 @@ impl LeaderState {
         self.voted_round = self.voted_round.max(round);
         if is_first && self.slow_voters.round() < view.consensus.get_round() {
             let quorum = view.consensus.get_certificates().quorum;
-            let is_timed = quorum.statement.round == self.slow_voters.round();
+            // A slow voter ends several rounds at once, so the QC may be of a later one.
+            let is_timed = quorum.statement.round >= self.slow_voters.round();
             let signers = if is_timed { quorum.signers } else { SignerSet::default() };
             self.slow_voters.start_round(round, &signers);
         }
