@@ -12,7 +12,7 @@ use silverbrook_simulator::{Fault, Profile, Scenario, run_scenario};
 use silverbrook_types::SignedProof;
 
 /// The values of `Message::get_name` that these runs produce.
-const MESSAGE_KIND_COUNT: usize = 40;
+const MESSAGE_KIND_COUNT: usize = 41;
 const CASE_COUNT: u64 = 10_000;
 
 #[test]
