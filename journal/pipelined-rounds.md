@@ -69,3 +69,17 @@ Not done:
 - **The two fsyncs before a receipt.** The proof's precedes the history's, so that a height that survives a crash has its proof. Together they would save about 4 ms, and 15 on a starved host, but lose that.
 - **The fsync before a finality vote.** It holds the signed header, so it cannot start before the proof is verified.
 - **Unverified sums.** They would save one pairing check of three, and let each faulty voter spoil a round.
+
+## A needed voter's backlog
+
+On 100 real validators with 33 crashed, the slowest transfer took 3.9 s instead of 1.9, on other hosts. One validator had 0.65 vCPU left. It followed ordering at 27 batches a second, but verified only 17 proofs,
+and was 70 heights behind when the quorum began to need it. Without new batches it verified 48 a second. So a validator that is over 4 certified heights behind now skips signature checks, and with them its ordering votes.
+
+The simulator does not confirm a gain. Its signature checks are a much smaller share of a voter's work, and its seeds vary more than the effect. The slowest transfer, with 4,000 requests a second:
+
+| Steal | Without | With |
+| --- | --- | --- |
+| 100 | 2,077, 1,533, 1,746, 2,556 | 1,927, 1,780, 3,923, 2,749 |
+| 115, at which the slowest machine cannot carry the load | 5,601, 2,285, 6,813, 4,078 | 3,658, 1,839, 6,170 with an honest leader replaced, 4,545 |
+
+Waiting 500 ms instead of 250 before a repeat or a commit round changed no fault row beyond the noise, and was dropped.
