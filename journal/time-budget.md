@@ -147,3 +147,8 @@ With 33 faulty validators for 45 s, no honest leader was replaced:
 Pipelined rounds, merged forwards, receipts from a second validator and a new rule for small batches each gain in the simulator. Do they gain on unequal real hosts, alternately with 36d7dfb1, and
 which step is then the largest? Do colluding leaders now lose their terms in time? And what limits a control cycle, a burst and 300,000/s, which one machine lacks the cores for?
 A quarter of the bed answers these.
+
+## The fifth question
+
+Every run so far had four sites, jumbo frames and no loss. Does the broadcast hold on 8 sites with round trips of up to 100 ms, an MTU of 1,500, 0.1% loss, and a tenth of
+the validators on 100 Mbit/s? One machine lacks the cores for 100 validators at 30,000/s, with or without network namespaces.
