@@ -219,6 +219,8 @@ fn file_of_a_pruned_run_is_finished_by_a_new_host_and_refused_while_its_validato
     devnet.restart_validator(&workspace, 0);
     workspace.expect_json(0, "balance --cluster net --validator 0 --account 0 --timeout 300");
     let flags = workspace.expect_advice(HALF_PAID_SUBMIT, "retry");
+    // The unsent rows have the payee and amount of paid ones, and this run recorded no digest of its file.
+    let flags = workspace.expect_advice(&format!("{HALF_PAID_SUBMIT} {flags}"), "new payments");
     assert_eq!(workspace.expect_json(0, &format!("{HALF_PAID_SUBMIT} {flags}"))["paid_now"], 6);
 }
 

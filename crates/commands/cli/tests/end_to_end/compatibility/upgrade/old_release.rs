@@ -79,7 +79,8 @@ fn ledgers_of_an_earlier_release_survive_kills_and_upgrades_in_random_order() {
         run.bench.wait_for_exit();
         if run.workspace.run_command(SUBMIT).code != 0 {
             let flags = run.workspace.expect_advice(SUBMIT, "retry");
-            run.workspace.expect_json(0, &format!("{SUBMIT} {flags}"));
+            // All rows have one payee and amount, and the run recorded no digest of its file.
+            run.workspace.expect_json(0, &format!("{SUBMIT} {flags} --repeat"));
         }
         // Aggregation takes ten times as long as the rest of a run.
         if seed % 5 == 0 {
