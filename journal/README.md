@@ -120,6 +120,7 @@ time. The current rules and figures are in [docs/](../docs), and [bugs/](bugs/RE
 - [Overload, and traffic that nothing was tuned for](overload.md)
 - [Twice the capacity for five minutes](sustained-overload.md)
 - [The node at 500,000 transfers a second](high-rates.md)
+- [Bursts, control cycles and settlements](peak-loads.md)
 - [Superseded runs of release 2](release-2-runs.md)
 - [Comparison with HotStuff](hotstuff-comparison.md)
 
