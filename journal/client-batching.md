@@ -75,3 +75,16 @@ At 400 members and 30,000/s the linger stayed near its maximum of 62 ms, however
 That collapsed a simulated ledger of small machines with `--weight 4 --steal 100`: p99 went from 0.8 and 2.6 s to 1.0 and 11.6 s.
 So the linger is now also at most the maximum times the latency of a receipt over 450 ms: 44 ms at a latency of 320 ms, and 28 ms at 200.
 If more requests slow the ledger, the linger grows again. A member's first transfer after a pause still leaves at once.
+
+## The client's cost of a request of one transfer
+
+The profile is flat. Of 194 µs on a busy machine, the kernel took 58 (waking threads, page faults), h2 and hyper 30, Ed25519 24, Tokio and its timers 24, and the allocator 18.
+A call now registers one timer instead of five, and boxes the futures that only a failure needs. Three alternating runs of `bench --unbatched --rate 100000 --duration 3` beside 4 validators on 32 cores,
+which also differ in the uploads of [long bodies](client-links.md):
+
+| | Before | After |
+| --- | --- | --- |
+| CPU time of `bench` for a request, µs | 194, 198, 234 | 148, 141, 170 |
+| Saved a second | 35,200, 35,700, 30,800 | 42,300, 42,900, 36,600 |
+
+Calling h2 without hyper's pool might save another 25 µs, and was not built. Several requests in one HTTP call would save most, but a client that can do that can put their transfers into one request.

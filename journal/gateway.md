@@ -171,3 +171,18 @@ Measured on the store alone, with 1,000 keys a request, on the shared machine:
 | --- | --- | --- |
 | 2be88dc | 24, 33, 21 | 27, 110, 26 |
 | 69b54a1 | 16, 14, 17 | 15, 20, 22 |
+
+## After a receipt
+
+Temporary timers, on an idle 32-core machine with 4 validators, three runs each. The last two columns count from a height's first receipt.
+
+| Load | Added p99, ms | Storing the height, p50 | Handler resumes, p50 | Response leaves, p50 |
+| --- | --- | --- | --- | --- |
+| 15,000 calls/s of one transfer, 7 connections | 13, 22, 21 | 1.5 | 3.9 | 7.9 |
+| The same, with 12 threads in `bench` | 20, 19, 23 | 1.6 | 3.7 | 7.7 |
+| Also 15 connections | 10, 12, 14 | 1.5 | 3.5 | 6.4 |
+| 7 connections, with a daily limit and a call log | 47, 42, 40 | 1.5 | 7.2 | 16.3 |
+| 100,000 transfers/s in calls of 100 | 8, -1, 15 | 1.3 | 0.9 | 2.7 |
+
+The fsync takes 1.5 ms, but responses leave 4 ms after their handlers resume. By reading, the checkpoint's task cannot run until the connection that woke it has polled all its ready calls.
+It now starts before the calls are woken. The call log doubles both times, so result lines that meet a write in progress now share the next. **Neither change was timed.**

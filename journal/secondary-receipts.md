@@ -56,4 +56,7 @@ turn comes only every 2 s.
 | p99 before the onset, ms | 756, 534, 646 | 643, 450, 510 |
 | Slowest request, s | 3.6, 3.4, 3.4 | 2.6, 2.2, 2.7 |
 
+With 67 validators and 100 requests a second, the slowest request of 20 seeds took 1.7 to 6.1 s, and over 3 s on 5. Before, 16 seeds took 2.0 to 12.9 s, and over 3 s on 11. The replica
+changed between the two. The copies for a starved validator make no difference there: the median settled p99 is 1,015 ms with them and 1,022 without, and the worst 2,008 and 1,217.
+
 The simulated client now also hedges along one order for each member, as the library does, and not to a random signer for each request.
