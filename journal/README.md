@@ -11,6 +11,7 @@ time. The current rules and figures are in [docs/](../docs), and [bugs/](bugs/RE
 - [The leader's clock, and a flood that follows the leader](leader-clock.md)
 - [Judging a leader by what it controls](leader-replacement.md)
 - [A cheap change of leader, and a backoff that faulty leaders cannot use](change-of-leader.md)
+- [What a leader's timers allow for](allowances.md)
 - [Defences that feed an overload](overload-feedback.md)
 - [Rules version 2](rules-version-2.md)
 - [Grants without a new circuit](grants.md)
