@@ -111,9 +111,11 @@ impl ReplacementTuning {
         Timeouts {
             silence_ms: scale(self.silence_percent) + load_ms / 4,
             // A proof needs no vote, so a slow quorum is no excuse. Neither is another batch's size.
-            proof_ms: timeout_ms + allowance_ms.min(3 * timeout_ms) / 4,
+            proof_ms: timeout_ms + (allowance_ms / 3).min(timeout_ms),
             certificate_ms: timeout_ms.max(quorum_ms) + load_ms,
-            finality_ms: scale(self.finality_percent).max(timeout_ms + quorum_ms) + load_ms,
+            // A new leader has finalized no load when it cuts its backlog.
+            finality_ms: scale(self.finality_percent).max(timeout_ms + quorum_ms)
+                + load_ms.max(allowance_ms.min(timeout_ms)),
             stale_proposal_ms: scale(self.stale_proposal_percent),
             late_votes_ms: scale(self.late_votes_percent).max(quorum_ms) + load_ms / 2,
             late_batch_ms: scale(self.late_batch_percent).max(quorum_ms) + load_ms,

@@ -103,7 +103,7 @@ fn l2_silence_counts_only_while_a_batch_is_unfinalized() {
 
 #[test]
 fn l3_proof_timeout_allows_for_bounded_cost_and_new_rounds_do_not_extend_it() {
-    for (cost, expected_ms) in [(0, 1020), (2500, 1140), (80_000, 1770)] {
+    for (cost, expected_ms) in [(0, 1020), (2500, 1180), (80_000, 2020)] {
         let mut fixture = Fixture::create_idle();
         fixture.observation.ordered_height = Height(1);
         fixture.monitor.append_batch(fixture.now, Height(1), cost);
@@ -343,7 +343,7 @@ fn l4_complaint_lapses_soon_after_a_long_slow_period() {
 
 #[test]
 fn l3_batch_may_wait_for_earlier_ones_only_until_the_finality_timeout() {
-    for (cost, expected_ms) in [(0, 2260), (1000, 2300), (80_000, 3260)] {
+    for (cost, expected_ms) in [(0, 2260), (1000, 2460), (80_000, 3260)] {
         let (mut fixture, mut step) = (Fixture::create_idle(), 0);
         fixture.observation.ordered_height = Height(20);
         (1..=20).for_each(|height| fixture.monitor.append_batch(fixture.now, Height(height), cost));
