@@ -130,4 +130,4 @@ My first guess was the timers of 32,768 requests in flight, which led a local pr
 
 The code explains the 15 s otherwise. Each verified height woke every receipt that waited for any height, and the lock for the next check passed to a task behind all of those. Once such a sweep outlasts a batch interval,
 the client verifies fewer heights than the ledger adds. Its requests then spread over ever more heights, here about 200 to each. The lock now blocks the thread, for one pairing check, and nothing waits asynchronously.
-The run was not repeated, so this cause is inferred.
+The run was not repeated, so this cause is inferred. On one busy machine, with only 6 heights a second, the convoy did not form: in four alternating pairs, the old client saved 75,000 to 109,000 requests and the new one 42,000 to 95,000.
