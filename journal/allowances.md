@@ -21,7 +21,7 @@ The allowance followed the largest recent batch, so the missing proof had 2 s in
 | **A proof gets time only for its own batch. The other timers allow for the finalized load** | Chosen |
 
 For each honest term, a probe recorded the longest value of each timer at the validator whose complaint would end the term. In 18 runs of faults, bursts and overload on both circuits,
-a proof took at most 1.26 s for a full batch, and a batch's age reached 2.2 s. So a proof's allowance is a quarter of its batch's, up to 0.75 `T`.
+a proof took at most 1.26 s for a full batch, and a batch's age reached 2.2 s. A proof first got a quarter of its batch's allowance, up to 0.75 `T`. It now gets a third, up to `T`, and a full batch extends `finality` by up to `T`, for the successor below. The table of changes has the first limits.
 
 ## Each change
 
@@ -48,6 +48,8 @@ The rule about a QC's signers halted a ledger whose nearest quorum only votes. A
 
 ## What remains
 
+- **A successor's backlog.** With 400 validators and pipelined rounds, one of four seeds breaks gate G2. The successor cut 97,000 transfers within 0.25 s, and their first proof reached it 2.2 s later. Its log has gaps of 0.3 s, so it was
+  probably short of CPU time; that was not confirmed. The longer limits moved its replacement from 3.8 to 4.6 s into its term. A next attempt should limit a new leader's first window. The earlier timers were not run on these seeds with pipelined rounds.
 - **Certificates.** A faulty leader can take `certificate` for its first TC, its first QC and each finality certificate, and can claim the slowest honest validator's delay. An honest leader with `f` voters absent needs the same.
   It can also raise `N` by finalizing its accomplices' requests, which an honest leader must serve too. So 1.1 s for each faulty leader conflicts with gate G2.
 - **Gate G3 with `f` absent.** It is no backlog. The gate asks for a median within twice the earlier p99, about 1.0 to 1.2 s. With 400 validators the median stays near that limit, at 0.94 to 1.13 s: 0.15 for the cut,

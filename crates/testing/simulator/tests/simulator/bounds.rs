@@ -92,7 +92,7 @@ fn summarize_ratios(runs: &[Run], measure: fn(&Report) -> u64) -> (f64, f64) {
     (ratios[ratios.len() / 2], ratios[ratios.len() - 1])
 }
 
-// A known failure: 9 kinds exceed the delay bound, with up to 5.2 s, and the p99 ratio reaches 4.7.
+// A known failure: 7 kinds exceed the delay bound, with up to 5.4 s, and the p99 ratio reaches 2.55.
 // With `FUZZ_FACTOR=4`, the stall of seed 10 ends it first.
 #[test]
 #[should_panic(expected = "delay from the onset")]
