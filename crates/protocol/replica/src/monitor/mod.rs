@@ -246,7 +246,7 @@ impl LeaderMonitor {
         let counted_ms = elapsed_ms.min(now.since(start_ms));
         let mut waits = self.progress.measure_waits(now, observation, (start_ms, counted_ms));
         // What a congested network has lost spreads by pulls, which takes several round trips.
-        let repaired_ms = self.health.get_interrupted_ms() + settings.leader_timeout_ms;
+        let repaired_ms = self.health.lossy_ms() + settings.leader_timeout_ms;
         for wait_ms in [&mut waits.proof_ms, &mut waits.certificate_ms, &mut waits.finality_ms] {
             *wait_ms = now.since(repaired_ms).min(*wait_ms);
         }

@@ -16,6 +16,8 @@ pub struct OwnHealth {
     /// were slow or the quorum was behind.
     restarted_ms: u64,
     congested_ms: u64,
+    /// The last time at which its probes were slow.
+    lossy_ms: u64,
     /// The oldest awaited write, and the time for which this process has run since it became that.
     awaited_write: Option<(u64, u64)>,
     /// The longest recent delay of a tick or a write, and its time.
@@ -25,7 +27,7 @@ pub struct OwnHealth {
 impl OwnHealth {
     pub fn new(now: Time) -> Self {
         let (checked_ms, restarted_ms) = (now.monotonic_ms, now.monotonic_ms);
-        Self { checked_ms, restarted_ms, congested_ms: 0, awaited_write: None, peak: (0, 0) }
+        Self { checked_ms, restarted_ms, congested_ms: 0, lossy_ms: 0, awaited_write: None, peak: (0, 0) }
     }
 
     /// Returns the time since the last call, and whether this validator has observed the leader meanwhile.
@@ -50,10 +52,10 @@ impl OwnHealth {
         let is_observing = observation.can_observe && elapsed_ms <= pause_ms;
         if !is_observing {
             self.restarted_ms = now.monotonic_ms;
-        } else if observation.is_quorum_behind
-            || now.since(observation.timely_reply_ms) > pause_ms * 9 / 10
-        {
+        } else if now.since(observation.timely_reply_ms) > pause_ms * 9 / 10 {
             // This is detected just before the leader's silence.
+            (self.congested_ms, self.lossy_ms) = (now.monotonic_ms, now.monotonic_ms);
+        } else if observation.is_quorum_behind {
             self.congested_ms = now.monotonic_ms;
         }
         (elapsed_ms, is_observing)
@@ -61,6 +63,10 @@ impl OwnHealth {
 
     pub fn checked_ms(&self) -> u64 {
         self.checked_ms
+    }
+
+    pub fn lossy_ms(&self) -> u64 {
+        self.lossy_ms
     }
 
     pub fn restarted_ms(&self) -> u64 {
