@@ -27,7 +27,14 @@ pub struct OwnHealth {
 impl OwnHealth {
     pub fn new(now: Time) -> Self {
         let (checked_ms, restarted_ms) = (now.monotonic_ms, now.monotonic_ms);
-        Self { checked_ms, restarted_ms, congested_ms: 0, lossy_ms: 0, awaited_write: None, peak: (0, 0) }
+        Self {
+            checked_ms,
+            restarted_ms,
+            congested_ms: 0,
+            lossy_ms: 0,
+            awaited_write: None,
+            peak: (0, 0),
+        }
     }
 
     /// Returns the time since the last call, and whether this validator has observed the leader meanwhile.
