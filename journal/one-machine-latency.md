@@ -54,7 +54,7 @@ Runs of 14 s. A proof's times are its median and its p99.
 | Change | p99, ms | Proof, ms | Verdict |
 | --- | --- | --- | --- |
 | Niceness alone | 271, 231, 239 | 77 to 81; 157 to 175 | |
-| Steps under `SCHED_IDLE`, and time slices that grow with the niceness; alternating with that | 220, 220, 218 | 68 to 80; 110 to 145 | **Chosen.** The first two of these had fewer batches. At an equal rate, it was 218 against 239 |
+| Steps under `SCHED_IDLE`, and time slices that grow with the niceness; alternating with that | 220, 220, 218 | 68 to 80; 110 to 145 | **Only the slices are kept**, see below. The first two of these had fewer batches. At an equal rate, it was 218 against 239 |
 | That, with 8 threads for proofs and 8 for steps | 235, 223, 212 | 87 to 89; 115 to 128 | No gain |
 | An interval of 60 ms | 215, 230 | 74 to 81; 136 to 139 | No gain for 21 cores instead of 17, and the lag reached 15 s. So aggregation gets a third of the threads, not 40% |
 | Polling for 5 ms instead of 0.3 between parallel steps | 213, 219 | 66 to 70; 124 to 133 | Not adopted. Alone, 50 proofs took 44 ms either way, and 53 with 50 µs |
@@ -62,6 +62,16 @@ Runs of 14 s. A proof's times are its median and its p99.
 | Steps yield every 100 µs | 618 | 115; 345 | One run on a host with steal. Not adopted |
 
 At niceness 19, a step still took a fifth of a CPU that it shared with a prover thread, in slices of 10 ms, and each stalled the whole proof. The effect of the slices on a voter was not measured alone.
+
+**`SCHED_IDLE` was withdrawn.** At a load average of 110 to 140, one run's aggregate stayed at height 10 for 3 minutes, and a stop took 11.6 s. The cause is unconfirmed, but a thread left that policy only at a
+preemption point, and building a step's witness has none. Another thread would have to restore it. The tables above, and these alternating runs of 25 s with a replay, **still had it**:
+
+| Build | p99 at 30,000/s, ms | Cores that the host withheld | Cores | p99 at 100/s, ms | Cores at 100/s |
+| --- | --- | --- | --- | --- | --- |
+| d8d52e02 | 239, 256, 345 | 0, 0.1, 0.1 | 14.1, 15.9, 15.8 | 137, 142, 145 | 8.0, 8.5, 8.8 |
+| With `SCHED_IDLE` | 379, 218, 235 | 0.8, 0, unknown | 18.6, 18.7, 18.9 | 129, 132, 132 | 7.7, 7.8, 8.5 |
+
+Over 10 minutes, the lag was at most 13 s and p99 301 ms; in most periods of 5 s, the worst second had 185 to 230.
 
 ## Poseidon2 in double precision: rejected
 

@@ -2,9 +2,6 @@
 //!
 //! A low thread priority is not enough: the background proof still takes a share of each core, its
 //! SMT sibling and its caches, and one descheduled thread delays a whole parallel step.
-//!
-//! Other processes cannot pause a proof. For their sake, Linux counts the CPUs of a preemptible one as
-//! idle (journal/one-machine-latency.md).
 
 use std::cell::Cell;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -42,34 +39,18 @@ impl Drop for UrgentProof {
 /// Lets urgent proofs pause this thread until `deadline`, after which they cannot starve it.
 pub fn set_preemptible_until(deadline: Instant) {
     PREEMPTIBLE_UNTIL.set(Some(deadline));
-    set_idle_policy(true);
 }
 
 /// A prover calls this about every 100 microseconds, and never under a lock that another proof takes.
 pub fn wait_for_urgent_proofs() {
     let is_running = || URGENT_PROOF_COUNT.load(Ordering::Relaxed) > 0;
-    let Some(deadline) = PREEMPTIBLE_UNTIL.get() else { return };
-    if Instant::now() >= deadline {
-        PREEMPTIBLE_UNTIL.set(None);
-        set_idle_policy(false);
-    } else if is_running() {
+    if let Some(deadline) = PREEMPTIBLE_UNTIL.get()
+        && is_running()
+        && Instant::now() < deadline
+    {
         URGENT_PROOF_ENDED.wait_while_until(&mut LOCK.lock(), |()| is_running(), deadline);
     }
 }
-
-/// Leaving `SCHED_IDLE` needs an `RLIMIT_NICE` of at least 1. Without it the thread stays there, at a
-/// fifth of the weight of niceness 19.
-#[cfg(target_os = "linux")]
-fn set_idle_policy(is_idle: bool) {
-    let policy = if is_idle { libc::SCHED_IDLE } else { libc::SCHED_OTHER };
-    #[expect(unsafe_code, reason = "the call reads its parameter, and changes only this thread")]
-    unsafe {
-        libc::sched_setscheduler(0, policy, &libc::sched_param { sched_priority: 0 });
-    }
-}
-
-#[cfg(not(target_os = "linux"))]
-fn set_idle_policy(_is_idle: bool) {}
 
 #[cfg(test)]
 mod tests {
@@ -93,17 +74,5 @@ mod tests {
         assert!(short.join().unwrap() && !long.is_finished());
         drop(urgent_proof);
         assert!(!long.join().unwrap());
-    }
-
-    #[test]
-    #[cfg(target_os = "linux")]
-    fn preemptible_thread_has_the_idle_policy() {
-        let read_policy = || {
-            set_preemptible_until(Instant::now() + Duration::from_secs(600));
-            let stat = std::fs::read_to_string("/proc/thread-self/stat").unwrap();
-            // Field 41, counted from the state that follows the thread's name.
-            stat.rsplit_once(") ").unwrap().1.split(' ').nth(38).unwrap().parse()
-        };
-        assert_eq!(thread::spawn(read_policy).join().unwrap(), Ok(libc::SCHED_IDLE));
     }
 }
