@@ -189,7 +189,8 @@ impl Shared {
                     if result.is_ok() { 1 } else { MAX_RETRY_FACTOR.min(2 * retry_factor) };
                 delay = Duration::ZERO;
                 result
-            } else if attest_at <= Instant::now() {
+            } else if attest_at <= Instant::now() && !delay.is_zero() {
+                // Not while a backfill makes progress: pruning would end it, and the own log needs it.
                 let result = self.ask_archivists();
                 attest_at = Instant::now() + archive_interval;
                 result

@@ -5,7 +5,6 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use crossbeam_channel::{RecvTimeoutError, Sender, select_biased};
-use prometheus_client::metrics::counter::Counter;
 use silverbrook_runtime::NodeError;
 use silverbrook_runtime::supervisor::{Priority, Supervisor, WorkerTask};
 use silverbrook_storage::{Progress, StorageError};
@@ -19,15 +18,15 @@ pub(crate) struct ArchiveWorker {
     supervisor: Supervisor,
     tasks: Sender<WorkerTask>,
     stall_timeout: Duration,
-    /// Counts each `stall_timeout` in which a task makes no progress.
-    failures: Counter,
+    /// Runs after each `stall_timeout` in which a task makes no progress.
+    report_stall: Box<dyn Fn() + Send>,
 }
 
 impl ArchiveWorker {
     pub fn start(
         supervisor: &Supervisor,
         stall_timeout: Duration,
-        failures: Counter,
+        report_stall: impl Fn() + Send + 'static,
     ) -> Result<Self, NodeError> {
         let (tasks, receiver) = crossbeam_channel::unbounded::<WorkerTask>();
         let shared = supervisor.clone();
@@ -37,7 +36,8 @@ impl ArchiveWorker {
             }
             Ok(())
         })?;
-        Ok(Self { supervisor: supervisor.clone(), tasks, stall_timeout, failures })
+        let report_stall = Box::new(report_stall);
+        Ok(Self { supervisor: supervisor.clone(), tasks, stall_timeout, report_stall })
     }
 
     /// Returns the result of `task`, or `Interrupted` if the node stops first. `task` may outlive the
@@ -71,7 +71,7 @@ impl ArchiveWorker {
                     "storage maintenance failed to make progress for {:?}; check the volume of archive_dir",
                     self.stall_timeout
                 );
-                self.failures.inc();
+                (self.report_stall)();
             }
         }
         result.recv_timeout(STOP_TIMEOUT).unwrap_or_else(|error| {
@@ -85,12 +85,16 @@ impl ArchiveWorker {
 
 #[cfg(test)]
 mod tests {
+    use prometheus_client::metrics::counter::Counter;
+
     use super::*;
 
     #[test]
     fn stalled_task_is_counted_as_a_failure_and_still_returns_its_result() {
-        let (supervisor, failures) = (Supervisor::new(), Counter::default());
-        let worker = ArchiveWorker::start(&supervisor, Duration::from_millis(10), failures.clone());
+        let (supervisor, failures) = (Supervisor::new(), <Counter>::default());
+        let counter = failures.clone();
+        let worker =
+            ArchiveWorker::start(&supervisor, Duration::from_millis(10), move || _ = counter.inc());
         let result = worker.unwrap().run_task(move |_| {
             while failures.get() == 0 {
                 std::thread::yield_now();

@@ -12,6 +12,7 @@ use silverbrook_runtime::supervisor::{Priority, Supervisor};
 use silverbrook_storage::{
     PrunePolicy, Storage, StorageError, adopt_archive_directory, extend_archive_claim,
     extend_archives, find_archived_opening, prune_attested_history, prune_history,
+    prune_mirrored_history,
 };
 use silverbrook_types::{EpochHistory, Height, ValidatorIndex};
 
@@ -79,8 +80,14 @@ pub fn start_maintenance(handles: &Arc<Handles>) -> Result<(), NodeError> {
         let prune = move |supervisor: &_| prune_attested(&shared, supervisor);
         return spawn_periodic_task(handles, "pruner", (interval, never()), prune);
     };
-    let failures = handles.metrics.maintenance_failures.clone();
-    let worker = ArchiveWorker::start(&handles.supervisor, ARCHIVE_STALL_TIMEOUT, failures)?;
+    let (failures, storage) =
+        (handles.metrics.maintenance_failures.clone(), handles.storage.clone());
+    let report_stall = move || {
+        // The archives of a volume that hangs may be lost.
+        storage.set_archive_claim(None);
+        failures.inc();
+    };
+    let worker = ArchiveWorker::start(&handles.supervisor, ARCHIVE_STALL_TIMEOUT, report_stall)?;
     spawn_periodic_task(
         handles,
         "archiver",
@@ -162,8 +169,9 @@ fn archive_history(
         worker.run_task(move |progress| extend_archives(&data_dir, &chain, &archives, progress));
     let policy = adjust_policy(handles, config.create_prune_policy())?;
     let (data_dir, chain, archives) = copy_inputs();
-    let pruned = worker
-        .run_task(move |progress| prune_history(&data_dir, &chain, &archives, policy, progress));
+    let prune = if handles.validator.is_some() { prune_history } else { prune_mirrored_history };
+    let pruned =
+        worker.run_task(move |progress| prune(&data_dir, &chain, &archives, policy, progress));
     let (new_archives, pruned) = (exported?.archives.len(), pruned?);
     if new_archives > 0 || pruned.pruned_heights > 0 {
         tracing::info!(new_archives, first_height = %pruned.first_height, limited_by = ?pruned.limited_by, "archived the history");

@@ -1,5 +1,6 @@
 //! What an archivist tells its peers: the height through which its archives are verified, from height 1.
 
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -7,11 +8,11 @@ use silverbrook_types::{Digest, EpochHistory, Height};
 
 use crate::archive::report_progress;
 use crate::disk::Directory;
-use crate::error::tolerate_loss;
+use crate::error::{IoContext, tolerate_loss};
 use crate::frame::{read_value, write_value};
 use crate::{ArchiveReader, Progress, Result, Storage, list_archives};
 
-/// In the archive directory. It holds the last claim, so that each archive is verified once.
+/// In the archive directory. It holds each verified file with the claim through it.
 const CLAIM_NAME: &str = ".verified";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -37,45 +38,77 @@ impl Storage {
     }
 }
 
-/// Verifies the archives in `path` that follow the last claim, up to the first gap. If a file of that
-/// claim is gone, or a restart of the ledger has discarded its header, it verifies all again.
+/// A file that has extended the claim, with the metadata that it had before it was read.
+#[derive(PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+struct VerifiedFile {
+    name: Vec<u8>,
+    length: u64,
+    /// In seconds and nanoseconds. Unlike the modification time, no copy preserves it.
+    change_time: (i64, i64),
+    /// A restart of the ledger lowers it.
+    end: Height,
+}
+
+impl VerifiedFile {
+    fn read_metadata(path: &Path, end: Height) -> Result<Self> {
+        let metadata = path.metadata().context("inspect", path)?;
+        Ok(Self {
+            name: path.file_name().unwrap_or_default().as_encoded_bytes().to_vec(),
+            length: metadata.len(),
+            change_time: (metadata.ctime(), metadata.ctime_nsec()),
+            end,
+        })
+    }
+}
+
+/// Verifies the archives in `path` from height 1 up to the first gap. It skips those that an earlier
+/// call has verified, up to the first that is gone, changed, a copy, or partly discarded by a restart.
 pub fn extend_archive_claim(
     path: &Path,
     epochs: &EpochHistory,
     progress: Progress,
 ) -> Result<ArchiveClaim> {
-    let (directory, archives) =
-        (Directory::new(path, epochs.genesis_root()), list_archives(path, epochs)?);
-    let listed_end = archives.iter().fold(Height(1), |end, (_, heights)| {
-        if heights.start <= end { end.max(heights.end) } else { end }
-    });
+    let directory = Directory::new(path, epochs.genesis_root());
     let header_digest = epochs.get_genesis_certificate().statement.compute_digest();
-    let genesis = ArchiveClaim { height: Height(0), header_digest };
-    let stored = tolerate_loss(read_value::<ArchiveClaim>(&directory, CLAIM_NAME))?;
-    let mut claim = genesis;
-    for start in stored.filter(|stored| stored.height < listed_end).into_iter().chain([genesis]) {
-        claim = start;
-        for (path, heights) in &archives {
-            if !heights.contains(&claim.height.next()) {
+    let mut claim = ArchiveClaim { height: Height(0), header_digest };
+    let mut verified: Vec<(VerifiedFile, ArchiveClaim)> =
+        tolerate_loss(read_value(&directory, CLAIM_NAME))?.unwrap_or_default();
+    let mut file_count = 0;
+    for (path, heights) in list_archives(path, epochs)? {
+        if !heights.contains(&claim.height.next()) {
+            continue;
+        }
+        let file = VerifiedFile::read_metadata(&path, heights.end)?;
+        if verified.get(file_count).is_none_or(|(stored, _)| *stored != file) {
+            let Some(extended) = verify_successors(&path, epochs, claim, progress)? else {
                 continue;
-            }
-            let mut reader = ArchiveReader::open(path, epochs)?;
-            reader.sync_file()?;
-            reader.skip_below(claim.height.next())?;
-            for finalized in reader {
-                let header = *finalized?.header();
-                report_progress(progress, header.height)?;
-                if header.parent != claim.header_digest {
-                    break;
-                }
-                claim =
-                    ArchiveClaim { height: header.height, header_digest: header.compute_digest() };
-            }
-            write_value(&directory, CLAIM_NAME, &claim)?;
+            };
+            verified.truncate(file_count);
+            verified.push((file, extended));
+            write_value(&directory, CLAIM_NAME, &verified)?;
         }
-        if claim.height.next() == listed_end {
-            break;
-        }
+        (claim, file_count) = (verified[file_count].1, file_count + 1);
     }
     Ok(claim)
+}
+
+/// Extends `claim` through the archive at `path`. Returns `None` if that is of another history.
+fn verify_successors(
+    path: &Path,
+    epochs: &EpochHistory,
+    mut claim: ArchiveClaim,
+    progress: Progress,
+) -> Result<Option<ArchiveClaim>> {
+    let mut reader = ArchiveReader::open(path, epochs)?;
+    reader.sync_file()?;
+    reader.skip_below(claim.height.next())?;
+    for finalized in reader {
+        let header = *finalized?.header();
+        report_progress(progress, header.height)?;
+        if header.parent != claim.header_digest {
+            return Ok(None);
+        }
+        claim = ArchiveClaim { height: header.height, header_digest: header.compute_digest() };
+    }
+    Ok(Some(claim))
 }

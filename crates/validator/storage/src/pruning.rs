@@ -59,13 +59,16 @@ pub enum PruneLimit {
     Snapshot,
     /// No archive holds it.
     Archive,
-    /// The own log lacks it: the disk is full, or no validator of this release has recorded its member.
+    /// The own log lacks it: the disk is full, a backfill is incomplete, or no validator of this release has
+    /// recorded its member.
     OwnLog,
 }
 
 /// Where the heights survive that are pruned.
 enum Copies<'a> {
     Local(&'a Path),
+    /// Like `Local`, for a mirror, which has no own log.
+    Mirrored(&'a Path),
     Attested(Height),
 }
 
@@ -80,6 +83,17 @@ pub fn prune_history(
     progress: Progress,
 ) -> Result<PruneSummary> {
     prune_copied_history(data_directory, epochs, Copies::Local(archives), policy, progress)
+}
+
+/// Like [`prune_history`], for the store of a mirror.
+pub fn prune_mirrored_history(
+    data_directory: &Path,
+    epochs: &EpochHistory,
+    archives: &Path,
+    policy: PrunePolicy,
+    progress: Progress,
+) -> Result<PruneSummary> {
+    prune_copied_history(data_directory, epochs, Copies::Mirrored(archives), policy, progress)
 }
 
 /// Like [`prune_history`], for a validator without archives. Enough archivists have claimed verified
@@ -135,7 +149,7 @@ fn prune_copied_history(
 
     let mut archived = RangeSet::new();
     let (archives, files) = match copies {
-        Copies::Local(path) => (Some(path), list_archives(path, epochs)?),
+        Copies::Local(path) | Copies::Mirrored(path) => (Some(path), list_archives(path, epochs)?),
         Copies::Attested(height) => {
             archived.extend(Some(1..height.next().0).filter(|heights| !heights.is_empty()));
             (None, Vec::new())
@@ -153,7 +167,10 @@ fn prune_copied_history(
     let history = History::open_read_only(&root)?;
     let archived_end = find_archived_end(&history, &archived)?;
     let selected_height = limit.min(archived_end).max(history.get_first_height());
-    let first_height = prepare_pruning(&history, (epochs, archives), selected_height, progress)?;
+    let first_height = match copies {
+        Copies::Mirrored(_) => selected_height,
+        _ => prepare_pruning(&history, (epochs, archives), selected_height, progress)?,
+    };
     if first_height > history.get_first_height() {
         write_retention(&history, first_height)?;
     }

@@ -50,7 +50,7 @@ pub fn refill_own_log(
 
 /// Makes the own log hold, durably, all that `history` and `archives` have of the heights below
 /// `first_height`. Returns the height below which the history may be pruned. That is lower if the
-/// member is unknown or the disk is full.
+/// member is unknown, the disk is full, or the log lacks a height that peers may still supply.
 pub(crate) fn prepare_pruning(
     history: &History,
     (epochs, archives): (&EpochHistory, Option<&Path>),
@@ -77,6 +77,12 @@ pub(crate) fn prepare_pruning(
             }
         }
         result => result?,
+    }
+    // Without archives, only a backfill can supply a missing height, and pruning would end it.
+    let covered = log.list_covered();
+    let mut missing = history.list_gaps_below(end).into_iter();
+    if archives.is_none() && missing.any(|heights| covered.gaps(&heights).next().is_some()) {
+        return Ok(kept_height);
     }
     // Rule D7 drops a page that ends above the restart, so the pruned heights need one that cannot.
     let last_page = log.read_segment(end - 1, |segment| {

@@ -1,5 +1,8 @@
 //! An archivist claims only what it has verified, and others prune only what is claimed.
 
+use std::cell::Cell;
+use std::ops::ControlFlow;
+
 use silverbrook_types::{Height, MemberIndex};
 
 use super::fixture::{IGNORE_PROGRESS, Ledger, edit_file, finish_maintenance};
@@ -59,5 +62,64 @@ fn validator_without_archives_prunes_only_attested_heights_and_keeps_its_own_fee
     validator.storage.start_own_log(member).unwrap();
     finish_maintenance(&validator.storage);
     assert!(validator.storage.read_batch(Height(120)).is_err());
+    assert_eq!(validator.storage.read_feed(&query).unwrap(), expected);
+}
+
+#[test]
+fn claim_does_not_cover_a_file_that_was_copied_or_changed_after_its_verification() {
+    let ledger = Ledger::generate(60, 4);
+    let validator = Validator::new(&ledger, 1..61, 60);
+    let (data, original) = (validator.directory.path(), validator.archives.path());
+    for first in [1, 31] {
+        let heights = (Some(Height(first)), Some(Height(first + 29)));
+        let path = original.join(format!("{first}.archive"));
+        export_archive(data, &ledger.epochs, heights, &path, IGNORE_PROGRESS).unwrap();
+    }
+    let read_count = Cell::new(0);
+    let count_read = |_| ControlFlow::Continue(read_count.set(read_count.get() + 1));
+    let find_height =
+        |path| extend_archive_claim(path, &ledger.epochs, &count_read).map(|claim| claim.height.0);
+    for expected_count in [60, 0] {
+        assert_eq!((find_height(original).unwrap(), read_count.take()), (60, expected_count));
+    }
+
+    let copy = tempfile::tempdir().unwrap();
+    for entry in std::fs::read_dir(original).unwrap().flatten() {
+        std::fs::copy(entry.path(), copy.path().join(entry.file_name())).unwrap();
+    }
+    edit_file(&copy.path().join("1.archive"), |bytes| bytes.truncate(bytes.len() / 2));
+    assert!(find_height(copy.path()).is_err());
+    let flip_last_bit =
+        || edit_file(&original.join("31.archive"), |bytes| *bytes.last_mut().unwrap() ^= 1);
+    flip_last_bit();
+    assert!(find_height(original).is_err());
+    flip_last_bit();
+    read_count.take();
+    assert_eq!((find_height(original).unwrap(), read_count.take()), (60, 30));
+}
+
+#[test]
+fn wiped_validator_prunes_nothing_until_its_backfill_has_completed_the_own_log() {
+    let ledger = Ledger::generate(200, 4);
+    let (cursor, to_height, member) = (Default::default(), Height(200), MemberIndex(0));
+    let query = FeedQuery { member, cursor, to_height, reference: None, limit: 1000 };
+    let intact = Validator::new(&ledger, 1..201, 200);
+    finish_maintenance(&intact.storage);
+    let expected = intact.storage.read_feed(&query).unwrap();
+
+    let validator = Validator::new(&ledger, 60..201, 200);
+    validator.storage.start_own_log(member).unwrap();
+    finish_maintenance(&validator.storage);
+    let prune = || {
+        let data = validator.directory.path();
+        prune_attested_history(data, &ledger.epochs, Height(120), PRUNE_ALL, IGNORE_PROGRESS)
+            .map(|summary| (summary.first_height, summary.limited_by))
+    };
+    assert_eq!(prune().unwrap(), (Height(1), PruneLimit::OwnLog));
+    ledger.install(&validator.storage, 1..60);
+    assert_eq!(prune().unwrap(), (Height(121), PruneLimit::Archive));
+    let validator = validator.reopen();
+    validator.storage.start_own_log(member).unwrap();
+    finish_maintenance(&validator.storage);
     assert_eq!(validator.storage.read_feed(&query).unwrap(), expected);
 }

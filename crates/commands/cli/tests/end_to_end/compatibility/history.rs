@@ -9,6 +9,7 @@ use silverbrook_types::Height;
 
 use super::{Fixtures, assert_contains, open_storage};
 use crate::epochs::CLUSTER;
+use crate::epochs::mirror::Mirror;
 use crate::harness::{Devnet, Workspace, lock_machine, wait_until};
 use crate::storage::{damage_batch, install_restart_with_options};
 
@@ -195,4 +196,34 @@ fn consecutive_archives_replay_to_the_audited_root_and_a_partial_check_says_so()
     workspace.expect_error(2, &verify_all, "--no-replay");
     assert_contains(&workspace.expect_json(0, &format!("{verify_all} --no-replay")), &not_replayed);
     workspace.expect_error(2, &format!("{verify_all} {accounts}"), "needs the genesis accounts");
+}
+
+/// The heights of the fixture are more than a day old.
+#[test]
+fn mirror_prunes_old_heights_and_still_dumps_them() {
+    let (_machine, Fixtures { workspace, genesis_root, .. }) = (lock_machine(), Fixtures::copy());
+    let _devnet = workspace.start_devnet("--accounts-file accounts.csv");
+    let save_transfer = |amount: u64| {
+        let transfer = format!("transfer {CLUSTER} --from 0 --to 1 --amount {amount}");
+        workspace.expect_json(0, &transfer)["height"].as_u64().unwrap()
+    };
+    let (height, arguments) = (save_transfer(1), "--cluster net --max-history-days 1");
+    let mut mirror = Mirror::start(&workspace, arguments);
+    mirror.wait_for_height(height);
+    let read_dump = || {
+        let output =
+            workspace.run_command(&format!("history dump --data-dir mirror --to-height {height}"));
+        assert_eq!(output.code, 0, "{}", output.stderr);
+        output.stdout
+    };
+    let expected = read_dump();
+    let audit = format!("audit --genesis-root {genesis_root} --url {} --timeout 300", mirror.url);
+    workspace.expect_json(0, &format!("{audit} --min-height {height}"));
+    wait_until("the mirror prunes", || {
+        mirror.get_json("/v1/transfers")["code"] == "history_pruned"
+    });
+    assert_eq!(read_dump(), expected);
+    mirror.kill();
+    Mirror::start(&workspace, arguments).wait_for_height(save_transfer(2));
+    assert_eq!(read_dump(), expected);
 }

@@ -13,13 +13,13 @@ const MIRROR: &str = "mirror --data-dir mirror --listen 127.0.0.1:0 --archive-in
 const RESUME: &str = " --state-dir verified";
 const AS_MEMBER: &str = "--cluster net --member 1";
 
-struct Mirror {
+pub struct Mirror {
     process: Process,
-    url: String,
+    pub url: String,
 }
 
 impl Mirror {
-    fn start(workspace: &Workspace, arguments: &str) -> Self {
+    pub fn start(workspace: &Workspace, arguments: &str) -> Self {
         let mut process = workspace.start_command(&format!("{MIRROR} {arguments}"));
         let mut announcement = None;
         wait_until("the mirror listens", || {
@@ -30,11 +30,11 @@ impl Mirror {
         Self { process, url: announcement.unwrap()["url"].as_str().unwrap().to_owned() }
     }
 
-    fn get_json(&self, path: &str) -> Value {
+    pub fn get_json(&self, path: &str) -> Value {
         serde_json::from_slice(&fetch_body(&self.url, path).1).unwrap()
     }
 
-    fn wait_for_height(&mut self, height: u64) {
+    pub fn wait_for_height(&mut self, height: u64) {
         wait_until("the mirror is ready at the height", || {
             assert!(self.process.is_running(), "{}", self.process.read_log());
             let path = format!("/v1/accounts/0?min_height={height}&wait_ms=500");
@@ -42,7 +42,7 @@ impl Mirror {
         });
     }
 
-    fn kill(mut self) {
+    pub fn kill(mut self) {
         self.process.send_signal(Signal::KILL);
         self.process.wait_for_exit();
     }

@@ -9,7 +9,7 @@ pub mod grants;
 mod key_files;
 mod keys;
 pub mod members;
-mod mirror;
+pub mod mirror;
 mod removal;
 pub mod restart;
 mod restart_backups;
