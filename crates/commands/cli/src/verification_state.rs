@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use silverbrook_audit::ReplayCheckpoint;
-use silverbrook_types::{BinaryFormat, Digest, GenesisRoot, encode};
+use silverbrook_types::{BinaryFormat, CertifiedSeal, Digest, GenesisRoot, encode};
 
 use crate::error::{InputContext, InputError, ensure_input};
 use crate::files::{read_file, write_file};
@@ -26,6 +26,8 @@ pub struct StateDirectory {
 #[derive(BorshSerialize, BorshDeserialize)]
 pub struct Checkpoint {
     pub replay: ReplayCheckpoint,
+    /// Those before the epoch of `replay`. Without them, retired keys could certify the next height.
+    pub seals: Vec<CertifiedSeal>,
     pub keys: LogPosition,
     pub operation_count: u64,
     pub unchecked_key_count: u64,

@@ -1,6 +1,6 @@
 //! `history verify`: checks archives offline, trusting only the genesis root.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::mpsc::{SyncSender, sync_channel};
@@ -99,6 +99,8 @@ struct Verification<'a> {
     earlier_unchecked_count: u64,
     /// Each archive is a hash chain, so overlapping ones agree if they do at each one's last height.
     last_digests: BTreeMap<Height, Option<Digest>>,
+    /// The last height of each archive that is not yet read to its end, in the order of reading.
+    unread_heights: VecDeque<Height>,
     writer: Option<csv::Writer<OutputFile>>,
     report: Report,
     save_at: Instant,
@@ -125,14 +127,21 @@ impl Arguments {
         let output = self.transfers.as_deref().map(create_output).transpose()?;
         let writer = output.map(|output| create_csv_writer().has_headers(true).from_writer(output));
         let archives = self.archive.iter().map(|path| storage::list_archives(path, &epochs));
-        let archives: Vec<_> = archives.flatten_ok().try_collect()?;
+        let mut archives: Vec<_> = archives.flatten_ok().try_collect()?;
         let mut run = Verification::start(&self, &epochs, state, temporary.path())?;
         run.writer = writer;
+        let first_height = run.report.resumed_height.unwrap_or_default();
+        archives.retain(|(_, heights)| heights.end > first_height);
+        ensure_input!(
+            run.report.resumed_height.is_none() || !archives.is_empty(),
+            "no --archive reaches height {first_height}, at which --state-dir ends. If a restart of \
+             the ledger has discarded that height, verify again with an empty --state-dir"
+        );
         for (_, heights) in &archives {
             run.last_digests.entry(heights.end.previous()).or_default();
+            run.unread_heights.push_back(heights.end.previous());
         }
 
-        let first_height = run.report.resumed_height.unwrap_or_default();
         let (sender, groups) = sync_channel(1);
         std::thread::scope(|scope| {
             let reader = scope.spawn(|| read_groups(&archives, &epochs, first_height, sender));
@@ -204,6 +213,7 @@ impl<'a> Verification<'a> {
                 earlier_unchecked_count == 0 || arguments.allow_repeated_keys,
                 "the heights in --state-dir have passed only with --allow-repeated-keys"
             );
+            epochs.append_trusted_seals(&checkpoint.seals).context(OTHER_HISTORY)?;
             let resumed = HistoryVerifier::from_checkpoint(epochs.clone(), checkpoint.replay);
             let resumed = resumed.context("--state-dir is damaged; give an empty one")?;
             let header = resumed.get_last_header().context("a checkpoint has a header")?;
@@ -227,6 +237,7 @@ impl<'a> Verification<'a> {
             key_log,
             earlier_unchecked_count,
             last_digests,
+            unread_heights: VecDeque::new(),
             writer: None,
             report,
             save_at: Instant::now() + SAVE_INTERVAL,
@@ -237,6 +248,9 @@ impl<'a> Verification<'a> {
     /// `group` has consecutive heights, of which the first ones may be verified already.
     fn verify_group(&mut self, group: &[FinalizedBatch]) -> anyhow::Result<()> {
         group.iter().try_for_each(|finalized| self.compare_header(finalized.header()))?;
+        if group.last().map(|last| &last.header().height) == self.unread_heights.front() {
+            self.unread_heights.pop_front();
+        }
         let verified = self.report.first_height..=self.report.last_height;
         let batches =
             group.iter().filter(|it| !verified.contains(&Some(it.header().height))).collect_vec();
@@ -290,18 +304,24 @@ impl<'a> Verification<'a> {
     }
 
     fn save_progress(&mut self) -> anyhow::Result<()> {
+        self.save_at = Instant::now() + SAVE_INTERVAL;
+        // A resumed run would skip an overlapping archive that ends below the checkpoint.
+        let last_height = self.report.last_height.unwrap_or_default();
+        if self.state.is_some() && self.unread_heights.iter().any(|&height| height < last_height) {
+            return Ok(());
+        }
         if let Some(state) = &self.state
             && let Some(replay) =
                 self.verifier.as_ref().and_then(HistoryVerifier::create_checkpoint)
         {
             state.write_checkpoint(&Checkpoint {
                 replay,
+                seals: self.epochs.get_chain_to(self.epochs.get_epoch_at(last_height).epoch()).0,
                 keys: self.key_log.sync_files().context(KEY_LOG_ERROR)?,
                 operation_count: self.report.operation_count,
                 unchecked_key_count: self.count_unchecked_keys(),
             })?;
         }
-        self.save_at = Instant::now() + SAVE_INTERVAL;
         self.key_log.remove_expired().context(KEY_LOG_ERROR)
     }
 
@@ -345,7 +365,7 @@ fn read_groups(
     groups: SyncSender<Vec<FinalizedBatch>>,
 ) -> anyhow::Result<u64> {
     let mut byte_count = 0;
-    for (path, _) in archives.iter().filter(|(_, heights)| heights.end > first_height) {
+    for (path, _) in archives {
         let mut reader = storage::ArchiveReader::open(path, epochs)?;
         reader.skip_below(first_height)?;
         for group in &reader.by_ref().chunks(GROUP_HEIGHTS) {

@@ -4,6 +4,7 @@ mod disasters;
 mod lost_heights;
 pub mod pruning;
 mod repeated_restarts;
+mod resumed_replay;
 
 use rustix::process::Signal;
 use serde_json::json;
