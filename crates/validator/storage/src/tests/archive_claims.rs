@@ -76,7 +76,10 @@ fn claim_does_not_cover_a_file_that_was_copied_or_changed_after_its_verification
         export_archive(data, &ledger.epochs, heights, &path, IGNORE_PROGRESS).unwrap();
     }
     let read_count = Cell::new(0);
-    let count_read = |_| ControlFlow::Continue(read_count.set(read_count.get() + 1));
+    let count_read = |_| {
+        read_count.set(read_count.get() + 1);
+        ControlFlow::Continue(())
+    };
     let find_height =
         |path| extend_archive_claim(path, &ledger.epochs, &count_read).map(|claim| claim.height.0);
     for expected_count in [60, 0] {
