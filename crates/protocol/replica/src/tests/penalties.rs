@@ -102,24 +102,40 @@ fn b5_change_that_another_clock_accepts_leads_to_no_ban() {
     }
 }
 
-/// A slow machine takes longer for a job than the leader for a certificate.
-#[test]
-fn b5_one_job_verifies_the_certificates_of_all_waiting_messages() {
+/// Three peers send invalid certificates of `certificate_count` heights. Returns the numbers of jobs
+/// and of muted peers after one tick and the results of its jobs.
+fn count_jobs_and_mutes(certificate_count: u16) -> (usize, usize) {
     let (context, now) = (create_context(), create_time(0));
     let mut replica =
         Replica::new(context.clone(), Default::default(), Default::default(), 0, now).unwrap();
-    for sender in 1..4 {
+    for index in 0..certificate_count {
         let mut certificate = FinalityCertificate::genesis(&context.committee).into_inner();
-        certificate.statement.height = Height(sender.into());
+        certificate.statement.height = Height((1 + index).into());
         let message = Message::FinalityCertificate(certificate);
-        replica.handle_message(now, ValidatorIndex(sender), message);
+        replica.handle_message(now, ValidatorIndex(1 + index % 3), message);
     }
     replica.handle_tick(now);
+    let (mut outputs, mut job_count) = (Vec::new(), 0);
     for output in Vec::from_iter(std::iter::from_fn(|| replica.poll_output())) {
-        if let Output::Job(job) = output {
-            replica.handle_job_result(now, job.run(&context));
+        match output {
+            Output::Job(job) => {
+                job_count += 1;
+                replica.handle_job_result(now, job.run(&context));
+            }
+            output => outputs.push(output),
         }
     }
-    let outputs = std::iter::from_fn(|| replica.poll_output());
-    assert_eq!(outputs.filter(|output| matches!(output, Output::Mute { .. })).count(), 3);
+    outputs.extend(std::iter::from_fn(|| replica.poll_output()));
+    (job_count, outputs.iter().filter(|output| matches!(output, Output::Mute { .. })).count())
+}
+
+/// A slow machine takes longer for a job than the leader for a certificate.
+#[test]
+fn b5_one_job_verifies_the_certificates_of_all_waiting_messages() {
+    assert_eq!(count_jobs_and_mutes(4), (1, 3));
+}
+
+#[test]
+fn b5_three_certificates_are_verified_without_a_job() {
+    assert_eq!(count_jobs_and_mutes(3), (0, 3));
 }
