@@ -14,6 +14,8 @@ use crate::{HistoryResponse, VerifiedHistory};
 const REQUEST_WINDOW: u64 = 12;
 /// The random peers that get a repeated request.
 const REPEATED_TARGET_COUNT: usize = 2;
+/// The random peers that are tried in place of one whose budget for this validator is used up.
+const FALLBACK_TARGET_COUNT: usize = 8;
 /// Beyond this lag a snapshot is faster than verifying every proof.
 const STATE_SYNC_LAG: u64 = 2000;
 /// The request repeats, because an attempt fails while the peers are unreachable. After this long
@@ -91,14 +93,15 @@ impl CatchUp {
     }
 
     /// `is_next_in_chain` says whether this validator holds the batch after `finalized_height`, and
-    /// `is_held` whether it has all of a height, and only lacks the time to verify it.
+    /// `is_held` whether it has all of a height, and only lacks the time to verify it. `try_charge`
+    /// counts a request to a peer, and returns false if that peer's budget would drop it (rule B4).
     pub fn poll_actions(
         &mut self,
         now: Time,
         (finalized_height, target_height): (Height, Height),
         is_next_in_chain: bool,
         is_held: impl Fn(Height) -> bool,
-        peers: &AvailablePeers,
+        (peers, mut try_charge): (&AvailablePeers, impl FnMut(ValidatorIndex) -> bool),
         rng: &mut impl Rng,
     ) -> Vec<CatchUpAction> {
         self.requests.retain(|height, _| *height > finalized_height);
@@ -133,7 +136,14 @@ impl CatchUp {
                 };
                 let mut targets = peers.sample(rng, random_count.max(source.is_none().into()));
                 targets.extend(source.filter(|source| !targets.contains(source)));
-                for from in targets {
+                for mut from in targets.clone() {
+                    // A dropped request would block the window until its retry.
+                    if !try_charge(from) {
+                        let mut others = peers.sample(rng, FALLBACK_TARGET_COUNT).into_iter();
+                        let other = others.find(|&it| !targets.contains(&it) && try_charge(it));
+                        targets.extend(other);
+                        from = other.unwrap_or(from);
+                    }
                     request.asked.insert(from);
                     actions.push(CatchUpAction::RequestHistory { from, height });
                 }

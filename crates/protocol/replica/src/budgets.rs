@@ -5,6 +5,8 @@ use silverbrook_peers::{FIRST_BAN_MS, TokenBucket};
 use silverbrook_types::limits::MAX_MESSAGE_BYTES;
 use silverbrook_types::{Committee, Time, ValidatorIndex};
 
+/// What a peer's budget is charged for a finalized height.
+pub const HISTORY_REPLY_BYTES: usize = 512 << 10;
 /// What all peers together may request: a faulty third gets 64 Mbit/s. That is enough for one that
 /// catches up, which asks every peer and may also use up each one's burst.
 const TOTAL_SERVE_BYTES_PER_SECOND: u64 = 24_000_000;
@@ -49,6 +51,8 @@ pub struct PeerBudgets {
 #[derive(Clone)]
 struct Budget {
     serve: TokenBucket,
+    /// An estimate of the peer's `serve` bucket for this validator.
+    remote_serve: TokenBucket,
     unsolicited: TokenBucket,
     frames: TokenBucket,
     request_frames: TokenBucket,
@@ -66,8 +70,10 @@ impl PeerBudgets {
         let sharing_size = size.max(MIN_SHARING_SIZE);
         let frame_rate = VOTES_PER_FRAME * TOTAL_FRAMES_PER_SECOND / size;
         let request_rate = TOTAL_REQUEST_FRAMES_PER_SECOND / size;
+        let serve = TokenBucket::new(serve_rate, MAX_MESSAGE_BYTES as u64);
         let budget = Budget {
-            serve: TokenBucket::new(serve_rate, MAX_MESSAGE_BYTES as u64),
+            remote_serve: serve.clone(),
+            serve,
             unsolicited: TokenBucket::new(
                 TOTAL_UNSOLICITED_BYTES_PER_SECOND / sharing_size,
                 TOTAL_UNSOLICITED_BURST_BYTES / sharing_size,
@@ -117,6 +123,13 @@ impl PeerBudgets {
         }
         let weight = if is_leader { self.leader_weight } else { 1 };
         self.shared_serve.charge(now.monotonic_ms, weight * byte_count as u64);
+    }
+
+    /// Counts a request for a finalized height, unless it would exceed the budget that `peer` gives this validator.
+    pub fn try_acquire_history_request(&mut self, now: Time, peer: ValidatorIndex) -> bool {
+        self.budgets.get_mut(peer.as_usize()).is_some_and(|budget| {
+            budget.remote_serve.try_acquire(now.monotonic_ms, HISTORY_REPLY_BYTES as u64)
+        })
     }
 
     /// The term of `leader` has ended. Its messages and their relayed copies may arrive until `until_ms`.

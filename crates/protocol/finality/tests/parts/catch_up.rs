@@ -25,6 +25,8 @@ struct Follower {
     target_height: Height,
     is_next_in_chain: bool,
     held_heights: BTreeSet<Height>,
+    /// Their budgets for this validator are used up.
+    exhausted_peers: BTreeSet<ValidatorIndex>,
     state_sync_count: usize,
 }
 
@@ -40,6 +42,7 @@ impl Follower {
             target_height: Height(target_height),
             is_next_in_chain: false,
             held_heights: BTreeSet::new(),
+            exhausted_peers: BTreeSet::new(),
             state_sync_count: 0,
         }
     }
@@ -52,7 +55,9 @@ impl Follower {
         let (now, heights) =
             (Time { monotonic_ms, unix_ms: 0 }, (self.finalized_height, self.target_height));
         let mut requests = Vec::new();
-        let Self { catch_up, is_next_in_chain, held_heights, peers, rng, .. } = self;
+        let Self { catch_up, is_next_in_chain, held_heights, exhausted_peers, peers, rng, .. } =
+            self;
+        let peers = (&*peers, |peer| !exhausted_peers.contains(&peer));
         let is_held = |height| held_heights.contains(&height);
         for action in catch_up.poll_actions(now, heights, *is_next_in_chain, is_held, peers, rng) {
             match action {
@@ -105,6 +110,18 @@ fn f4_height_that_only_awaits_its_verification_is_not_fetched() {
     let held_heights = [1, 2, 4].map(Height).into();
     let mut follower = Follower { held_heights, ..Follower::new(0, 5) };
     assert!(follower.poll_requests(0).iter().map(|(_, height)| height.0).eq([3, 5]));
+}
+
+#[test]
+fn f4_source_whose_budget_is_used_up_is_replaced_by_another_peer() {
+    for (seed, is_exhausted) in (0..20).flat_map(|seed| [(seed, false), (seed, true)]) {
+        let mut follower = Follower::new(seed, 200);
+        let (source, height) = follower.poll_requests(0)[0];
+        assert!(follower.answer_request((source, height), true));
+        follower.exhausted_peers.extend(is_exhausted.then_some(source));
+        let [(target, _)] = follower.poll_requests(1)[..] else { panic!("expected one request") };
+        assert_eq!(target != source, is_exhausted);
+    }
 }
 
 #[test]
