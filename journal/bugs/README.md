@@ -362,3 +362,4 @@ Each entry has one bug: its trigger, its cause and the fix. An entry describes t
 - [A wiped validator pruned the heights that it was still fetching](attested-pruning-ends-backfill.md)
 - [A mirror ignored `--max-history-days`](mirror-never-prunes.md)
 - [A resumed `history verify` accepted what a whole run rejects](resumed-replay-accepts-more.md)
+- [A validator without `/proc/meminfo` only voted](validator-unknown-memory-size.md)

@@ -16,10 +16,16 @@ pub(crate) struct MemoryLimit {
 }
 
 impl MemoryLimit {
-    /// `None` if `/proc` is unreadable.
+    /// `None` if `/proc` is unreadable, or lacks `meminfo`, as under systemd's `ProcSubset=pid`.
     pub fn read() -> Option<Self> {
-        let (mut system, pid) = (System::new().ok()?, Pid::from_u32(std::process::id()));
+        let mut system = System::new().ok()?;
         system.refresh_memory();
+        Self::from_system(system)
+    }
+
+    /// The memory of `system` is 0 if its refresh has failed.
+    fn from_system(mut system: System) -> Option<Self> {
+        let pid = Pid::from_u32(std::process::id());
         let only_memory = ProcessRefreshKind::nothing().without_tasks().with_memory();
         system.refresh_processes_specifics(ProcessesToUpdate::Some(&[pid]), false, only_memory);
         let process = system.process(pid)?;
@@ -30,7 +36,8 @@ impl MemoryLimit {
             // A cgroup's `free_memory` excludes its page cache, which the kernel would reclaim.
             available_bytes = available_bytes.min(cgroup.total_memory.saturating_sub(cgroup.rss));
         }
-        Some(Self { total_bytes, available_bytes, resident_bytes: process.memory() })
+        let resident_bytes = process.memory();
+        (total_bytes > 0).then_some(Self { total_bytes, available_bytes, resident_bytes })
     }
 
     /// Sets the thread count of each duty that does not fit to 0. Call it once the accounts are loaded.
@@ -58,6 +65,12 @@ impl MemoryLimit {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn unknown_memory_size_is_no_limit() {
+        assert!(MemoryLimit::from_system(System::new().unwrap()).is_none());
+        assert!(MemoryLimit::read().is_some());
+    }
 
     #[test]
     fn duties_that_exceed_the_limit_get_no_threads() {
