@@ -143,9 +143,8 @@ fn small_leader_keeps_its_term_while_clients_repeat_small_requests_at_every_vali
     });
 }
 
-// A known failure: the backlog outlasts the load on 23 of 24 seeds.
+// A known failure with `FUZZ_FACTOR=4`: the backlog outlasts the load on 3 of 8 seeds. The default seeds pass.
 #[test]
-#[should_panic(expected = "G3")]
 fn small_leader_passes_the_gates_with_a_backlog_of_small_requests() {
     check_gates(&[Case::Stall], &create_small_requests(), scale_count(2));
 }
