@@ -152,3 +152,8 @@ A quarter of the bed answers these.
 
 Every run so far had four sites, jumbo frames and no loss. Does the broadcast hold on 8 sites with round trips of up to 100 ms, an MTU of 1,500, 0.1% loss, and a tenth of
 the validators on 100 Mbit/s? One machine lacks the cores for 100 validators at 30,000/s, with or without network namespaces.
+
+## The sixth question
+
+With 133 crashed, 400 validators had a settled p99 of 2.2 s, against 0.74 s for 0bff64b4 on quieter hosts. Is that the hosts, pipelined rounds, or the three later changes to a voter's
+scheduling? The simulator shows no difference, so only the same real hosts can tell. Three quarter beds each run four builds, in rotated order.
