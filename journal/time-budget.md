@@ -148,12 +148,69 @@ Pipelined rounds, merged forwards, receipts from a second validator and a new ru
 which step is then the largest? Do colluding leaders now lose their terms in time? And what limits a control cycle, a burst and 300,000/s, which one machine lacks the cores for?
 A quarter of the bed answers these.
 
+### Fourth table: commit f6e39203 with pipelined rounds
+
+100 validators on AVX-512 hosts, whose median lost 0.3 to 0.4 vCPU. Every replay agreed. Each cell is the mean of the median transfers, and of the slowest 1%.
+
+| Step, ms | 36d7dfb1, two runs | New, alternating with those | New, 4 vCPUs each | Limit |
+| --- | --- | --- | --- | --- |
+| Until its validator has it | 5 (20); 6 (25) | 7 (31); 7 (14) | 5 (15) | 1 |
+| Until the cut | 54 (97); 67 (102) | 47 (112); 48 (147) | 47 (65) | 70 |
+| Until the proof starts | 9 (13); 11 (12) | 17 (18); 19 (79) | 14 (14) | 3 |
+| Proving | 88 (93); 102 (118) | 65 (92); 78 (129) | 51 (82) | 27 |
+| Until a quorum has verified it | 43 (64); 59 (58) | 54 (55); 52 (90) | 38 (53) | 23 |
+| Until it has the QC and has signed | 4 (4); 1 (1) | 0 (0); 0 (0) | 0 (0) | 3 |
+| Until the first certificate | 21 (21); 27 (26) | 29 (31); 30 (32) | 26 (30) | 32 |
+| Until the receipt | 26 (**307**); 29 (**316**) | 27 (63); 28 (44) | 22 (71) | 8 |
+| p50 and p99 | 251, 519; 301, 593 | 246, 354; 262, 481 | 204, 284 | |
+
+**The p99 gained from the second validator's receipt.** The median gained little: smaller proofs saved 23 ms, and distant provers and busier collectors took most of that back.
+With 33 faulty, the settled p99 was 1.38 s for a crash, 1.44 for junk and 2.39 for collusion, whose slowest transfer fell from 6.9 to 3.4 s. The first two were worse than in the third table.
+
+### Fifth table: commit c568da6e on 400 validators
+
+Do merged forwards and pipelined rounds, which matter most there, hold on the full bed? Without faults they do. Between two runs with a p99 of 437 and 434 ms, d8d52e02 had 966, with the first one's placement.
+[performance.md](../docs/performance.md#400-validators) has the steps of a transfer. For each height of the first run, the ms from its cut, as the median over heights (and p99):
+
+| Stage | Half | 90% | Last |
+| --- | --- | --- | --- |
+| Has the batch | 36 (64) | 53 (95) | 309 (18,399) |
+| Has its QC | 99 (174) | 118 (194) | 679 (18,405) |
+| Has verified its proof | 119 (230) | 155 (256) | 905 (20,856) |
+| Has its finality certificate | 178 (277) | 197 (311) | 750 (18,405) |
+| Has finalized it | 186 (289) | 238 (354) | 1,144 (21,482) |
+
+Per batch, the median voter computed for 8 ms in jobs, 8.5 on the replica thread and 3 on the peer threads, was on disk for 14, and those threads waited 32 ms for a core; the worst voters' waited about 300.
+
+- **The slowest validators no longer keep up.** In the second table the last one was 0.5 s behind, and now it is 1 to 2 s and once 21. The pace follows the quorum, and nothing tells it of those outside.
+- **Every fault row is worse than in the first two tables**, on hosts whose 90th percentile lost 1.3 to 1.7 vCPUs instead of 0.2 to 0.7: 2.18 s for a crash, 2.06 for junk, and 7.2 for collusion.
+  With 133 crashed, the typical transfer waited 409 ms for the last needed check of its proof, 224 more for the QC and 116 for the certificate, at only 7 batches a second.
+- **Collusion broke G2.** The faulty leaders stayed for 5 and 4 s, and the backlog then took 10 s. Their honest successor lost its term after 13 s, mostly by the `finality` timer.
+  The median validator finalized a height 670 ms after it had the certificate, so proofs arrived late. That was not traced. The simulator shows such a replacement on 1 of 4 seeds since [the timers became shorter](allowances.md).
+
 ## The fifth question
 
 Every run so far had four sites, jumbo frames and no loss. Does the broadcast hold on 8 sites with round trips of up to 100 ms, an MTU of 1,500, 0.1% loss, and a tenth of
 the validators on 100 Mbit/s? One machine lacks the cores for 100 validators at 30,000/s, with or without network namespaces.
 
+It holds, but misses the target of 500 ms. Two runs of the fourth table's build on 104 validators had a p50 of 376 and 438 ms and a p99 of 658 and 994, with no leader replaced.
+A quorum verified a proof after 109 and 127 ms instead of 38, and the hosts lost a median of 0.75 vCPU. The broadcast has at most four parts, so each spans two sites here; that was not isolated.
+
 ## The sixth question
 
 With 133 crashed, 400 validators had a settled p99 of 2.2 s, against 0.74 s for 0bff64b4 on quieter hosts. Is that the hosts, pipelined rounds, or the three later changes to a voter's
 scheduling? The simulator shows no difference, so only the same real hosts can tell. Three quarter beds each run four builds, in rotated order.
+
+The hosts had AVX2 and were quieter. Each cell has the p50 and p99 in ms from 5 s after 33 validators crashed, and the vCPUs that the worst 4-vCPU host lost.
+
+| Build | First bed | Second | Third |
+| --- | --- | --- | --- |
+| 36d7dfb1 | 441, 2,728; 1.4 | 351, 563; 1.0 | 457, 735; 1.3 |
+| c568da6e | 456, 984; 0.6 | 510, 954; 2.0 | 679, 1,458; 2.0 |
+| That, with serial rounds | 457, 970; 0.8 | 366, 602; 0.7 | 1,254, 2,668; 2.0 |
+| That, without the time slices, the inline certificate checks and the skipped votes | 407, 680; 1.1 | Void | 549, 1,046; 1.9 |
+
+**This does not settle it.** One host's steal moves a run more than any build does, so nothing was reverted. But the new median was higher on all three beds, and a typical proof took 156 to 174 ms instead of 112 to 124,
+although its batches were mostly smaller. The last variant was better on both of its beds. The choice of provers and those three changes are the next suspects.
+
+The void run was the test bed's fault. `devnet` was still waiting for its validator 31 when the bed killed that one, so it stopped the host's other validator too, and 34 were absent.

@@ -58,8 +58,8 @@ pub struct Arguments {
     /// Only count the idempotency keys and request ids that took effect twice, and the ignored row guards, instead of failing
     #[arg(long)]
     allow_repeated_keys: bool,
-    /// A key counts as repeated if it took effect at most this long before. The keys of up to twice this period take 38 bytes each on disk
-    #[arg(long, value_name = "DAYS", default_value_t = storage::DEFAULT_MIN_HISTORY_DAYS)]
+    /// A key counts as repeated if it took effect at most this long before. The default checks the whole history. The keys of up to twice this period take 38 bytes each on disk
+    #[arg(long, value_name = "DAYS", default_value_t = u16::MAX)]
     #[arg(value_parser = clap::value_parser!(u16).range(1..))]
     key_retention_days: u16,
     /// Save the progress here every 30 s, and continue from it. The heights before it are not read again, so keep it where only you can write
