@@ -233,6 +233,7 @@ Each entry has one bug: its trigger, its cause and the fix. An entry describes t
 - [A closed data directory stayed locked](lock-inherited-by-child.md)
 - [A new leader proposed in a round that already had votes](new-leader-round-already-voted.md)
 - [A new leader was silent while it caught up](new-leader-silent-while-catching-up.md)
+- [Attestations excluded the repair of quotas](attestation-excludes-repairs.md)
 - [Catching up overdrew the nearest peer's budget](catch-up-overdraws-nearest-peer.md)
 - [Delays that remain, and the attempts at them](open-delays.md)
 - [A repeated contribution replaced an admin key that was offline](operator-contribute-replaces-offline-admin-key.md)

@@ -169,6 +169,8 @@ impl Shared {
         let mut quota_repair = QuotaRepair::default();
         let archive_interval = self.handles.config.storage.get_archive_interval();
         let mut attest_at = Instant::now() + archive_interval.min(FIRST_ATTESTATION_DELAY);
+        // A short `archive_interval` is due in every iteration, and would exclude the repairs below.
+        let mut has_just_attested = false;
         loop {
             let is_sync_requested = select_biased! {
                 recv(self.handles.supervisor.get_stop_receiver()) -> _ => return Ok(()),
@@ -189,10 +191,13 @@ impl Shared {
                     if result.is_ok() { 1 } else { MAX_RETRY_FACTOR.min(2 * retry_factor) };
                 delay = Duration::ZERO;
                 result
-            } else if attest_at <= Instant::now() && !delay.is_zero() {
+            } else if !std::mem::take(&mut has_just_attested)
+                && attest_at <= Instant::now()
+                && !delay.is_zero()
+            {
                 // Not while a backfill makes progress: pruning would end it, and the own log needs it.
                 let result = self.ask_archivists();
-                attest_at = Instant::now() + archive_interval;
+                (attest_at, has_just_attested) = (Instant::now() + archive_interval, true);
                 result
             } else if quota_repair.is_due(self.list_seals_without_quotas()) {
                 self.repair_quotas(&mut quota_repair, sync_signals)
