@@ -73,6 +73,8 @@ preemption point, and building a step's witness has none. Another thread would h
 
 Over 10 minutes, the lag was at most 13 s and p99 301 ms; in most periods of 5 s, the worst second had 185 to 230.
 
+Without `SCHED_IDLE`, commit a2257741 had a p99 of 214, 240 and 201 ms, alternating with 233, 277 and 239 for d8d52e02. The record check and the power-loss check then passed on a quieter machine.
+
 ## Poseidon2 in double precision: rejected
 
 With AVX2, hashing is 60% of a step. Since `P - 1` has 7 significant bits, an exact modular product takes four floating-point instructions, and a round constant none.
