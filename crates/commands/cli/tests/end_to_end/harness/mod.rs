@@ -79,7 +79,7 @@ impl Workspace {
     pub fn run_command(&self, arguments: &str) -> Output {
         let output = self.build_command(arguments).output().unwrap();
         Output {
-            code: output.status.code().unwrap(),
+            code: output.status.code().unwrap_or_else(|| panic!("{arguments}: {output:?}")),
             stdout: String::from_utf8(output.stdout).unwrap(),
             stderr: String::from_utf8(output.stderr).unwrap(),
         }
