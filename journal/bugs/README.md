@@ -364,3 +364,4 @@ Each entry has one bug: its trigger, its cause and the fix. An entry describes t
 - [A mirror ignored `--max-history-days`](mirror-never-prunes.md)
 - [A resumed `history verify` accepted what a whole run rejects](resumed-replay-accepts-more.md)
 - [A validator without `/proc/meminfo` only voted](validator-unknown-memory-size.md)
+- [A validator gave up proving when it started again in its process](memory-limit-counts-retained-memory.md)

@@ -5,14 +5,15 @@ use sysinfo::{Pid, ProcessRefreshKind, ProcessesToUpdate, System};
 
 use crate::ThreadConfig;
 
-/// What a voter allocates after its start, for links, batches and waiting calls.
-const VOTING_BYTES: u64 = 256 << 20;
+/// What a voter needs beside its accounts, for links, batches and waiting calls.
+const VOTING_BYTES: u64 = 480 << 20;
+/// A prover holds two copies of each account and its part of the tree (journal/peak-loads.md).
+const PROVER_BYTES_PER_ACCOUNT: u64 = 80;
 
 /// The stricter values of the machine and of this process's cgroup.
 pub(crate) struct MemoryLimit {
     pub total_bytes: u64,
     pub available_bytes: u64,
-    resident_bytes: u64,
 }
 
 impl MemoryLimit {
@@ -26,8 +27,8 @@ impl MemoryLimit {
     /// The memory of `system` is 0 if its refresh has failed.
     fn from_system(mut system: System) -> Option<Self> {
         let pid = Pid::from_u32(std::process::id());
-        let only_memory = ProcessRefreshKind::nothing().without_tasks().with_memory();
-        system.refresh_processes_specifics(ProcessesToUpdate::Some(&[pid]), false, only_memory);
+        let only_existence = ProcessRefreshKind::nothing().without_tasks();
+        system.refresh_processes_specifics(ProcessesToUpdate::Some(&[pid]), false, only_existence);
         let process = system.process(pid)?;
         let (mut total_bytes, mut available_bytes) =
             (system.total_memory(), system.available_memory());
@@ -36,15 +37,15 @@ impl MemoryLimit {
             // A cgroup's `free_memory` excludes its page cache, which the kernel would reclaim.
             available_bytes = available_bytes.min(cgroup.total_memory.saturating_sub(cgroup.rss));
         }
-        let resident_bytes = process.memory();
-        (total_bytes > 0).then_some(Self { total_bytes, available_bytes, resident_bytes })
+        (total_bytes > 0).then_some(Self { total_bytes, available_bytes })
     }
 
-    /// Sets the thread count of each duty that does not fit to 0. Call it once the accounts are loaded.
-    pub fn fit_duties(&self, circuit: Circuit, threads: &mut ThreadConfig) {
-        // A prover copies the accounts, which are most of the resident memory.
-        let proving_bytes =
-            2 * self.resident_bytes + VOTING_BYTES + circuit.estimate_proving_bytes() as u64;
+    /// Sets the thread count of each duty that does not fit to 0. The process's resident memory is no guide:
+    /// after a key rotation, it includes what the allocator has retained from earlier proofs.
+    pub fn fit_duties(&self, circuit: Circuit, account_count: u32, threads: &mut ThreadConfig) {
+        let proving_bytes = PROVER_BYTES_PER_ACCOUNT * u64::from(account_count)
+            + VOTING_BYTES
+            + circuit.estimate_proving_bytes() as u64;
         let aggregation_bytes = proving_bytes + circuit.estimate_aggregation_bytes() as u64;
         for (duty, required_bytes, thread_count) in [
             ("batch proofs", proving_bytes, &mut threads.prover),
@@ -74,16 +75,12 @@ mod tests {
 
     #[test]
     fn duties_that_exceed_the_limit_get_no_threads() {
-        for (limit_mib, resident_mib, expected) in
-            [(512, 50, (0, 0)), (2048, 50, (8, 0)), (4096, 50, (8, 8)), (4096, 2000, (0, 0))]
+        for (limit_mib, account_count, expected) in
+            [(512, 50, (0, 0)), (2048, 50, (8, 0)), (4096, 50, (8, 8)), (4096, 50_000_000, (0, 0))]
         {
-            let limit = MemoryLimit {
-                total_bytes: limit_mib << 20,
-                available_bytes: 0,
-                resident_bytes: resident_mib << 20,
-            };
+            let limit = MemoryLimit { total_bytes: limit_mib << 20, available_bytes: 0 };
             let mut threads = ThreadConfig { prover: Some(8), ..ThreadConfig::default() };
-            limit.fit_duties(Circuit::V2, &mut threads);
+            limit.fit_duties(Circuit::V2, account_count, &mut threads);
             assert_eq!((threads.get_prover_count(), threads.get_aggregator_count()), expected);
         }
     }

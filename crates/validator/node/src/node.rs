@@ -179,7 +179,7 @@ impl Node {
         let metrics = Arc::new(Metrics::new());
         let account_count = identity.epochs.genesis().account_count;
         if let Some(limit) = MemoryLimit::read() {
-            limit.fit_duties(circuits.get_latest_circuit(), &mut config.threads);
+            limit.fit_duties(circuits.get_latest_circuit(), account_count, &mut config.threads);
         }
         let proof_system =
             jobs.install(|| StarkProofSystem::new(circuits, metrics.clone(), account_count));
