@@ -19,7 +19,7 @@ use silverbrook_types::ValidatorIndex;
 use tokio::task::spawn_blocking;
 
 use crate::generate::ClusterSettings;
-use crate::supervisor::Supervisor;
+use crate::supervisor::{Supervisor, ValidatorExit};
 
 #[derive(clap::Parser)]
 pub struct Arguments {
@@ -61,7 +61,15 @@ impl Arguments {
         let termination = listen_for_termination()?;
         let mut supervisor = Supervisor::default();
         let supervise = async {
-            devnet.start_validators(&mut supervisor).await?;
+            let mut entries = devnet.spawn_validators(&mut supervisor).await?;
+            while let Err(error) = supervisor.wait_until_ready(&entries).await {
+                let exit: ValidatorExit = error.downcast()?;
+                entries.retain(|entry| entry.index != exit.index);
+                if exit.has_failed || entries.is_empty() {
+                    return Err(exit.into());
+                }
+                tracing::warn!("{exit}");
+            }
             writeln!(std::io::stdout(), "ready")?;
             loop {
                 let description = supervisor.wait_for_exit().await;
@@ -130,8 +138,17 @@ impl Arguments {
 }
 
 impl Devnet {
-    /// Starts the local validators, writes `cluster.json`, and waits until they are ready.
+    /// Starts the local validators, and waits until they are ready. Fails if one exits first.
     pub async fn start_validators(&mut self, supervisor: &mut Supervisor) -> anyhow::Result<()> {
+        let entries = self.spawn_validators(supervisor).await?;
+        supervisor.wait_until_ready(&entries).await
+    }
+
+    /// Writes `cluster.json`, and returns the entries of the local validators that it started.
+    async fn spawn_validators(
+        &mut self,
+        supervisor: &mut Supervisor,
+    ) -> anyhow::Result<Vec<ValidatorEntry>> {
         let mut started = Vec::new();
         for index in self.local.clone() {
             let config = NodeConfig::load(&self.directory.get_member_path(index, CONFIG_FILE))?;
@@ -161,11 +178,7 @@ impl Devnet {
             self.manifest.genesis_root,
             self.directory.0.display()
         );
-        let entries: Vec<_> = started
-            .iter()
-            .map(|index| self.manifest.validators[index.as_usize()].clone())
-            .collect();
-        supervisor.wait_until_ready(&entries).await
+        Ok(started.iter().map(|index| self.manifest.validators[index.as_usize()].clone()).collect())
     }
 
     fn prepare_first_start(&self, index: u16) -> anyhow::Result<()> {

@@ -5,11 +5,12 @@ use std::path::{Path, PathBuf};
 use std::process::Stdio;
 use std::time::Duration;
 
-use anyhow::{Context, bail};
+use anyhow::Context;
 use rustix::process::{Pid, Signal, kill_process};
 use silverbrook_api::{NodeStatus, paths};
 use silverbrook_cli_support::cluster_directory::ValidatorEntry;
 use silverbrook_client::Endpoint;
+use silverbrook_types::ValidatorIndex;
 use tokio::process::{Child, Command};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
@@ -23,9 +24,18 @@ const PROGRESS_INTERVAL: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub struct Supervisor {
-    /// Each task owns one child, reaps it, and returns a description of how it ended.
-    children: JoinSet<String>,
+    /// Each task owns one child and reaps it.
+    children: JoinSet<ValidatorExit>,
     stop_signal: watch::Sender<bool>,
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("validator {index} ended with {description}")]
+pub struct ValidatorExit {
+    pub index: ValidatorIndex,
+    /// Whether the validator exited with an error code. A signal or a clean stop is no failure.
+    pub has_failed: bool,
+    description: String,
 }
 
 impl Supervisor {
@@ -55,18 +65,18 @@ impl Supervisor {
                 _ = child.wait() => {}
                 _ = stop_signal.changed() => stop_child(&mut child).await,
             }
-            let status = child.wait().await.map_or_else(|e| e.to_string(), |s| s.to_string());
+            let status = child.wait().await;
+            let has_failed = !status.as_ref().is_ok_and(|it| matches!(it.code(), None | Some(0)));
+            let status = status.map_or_else(|e| e.to_string(), |s| s.to_string());
             let last_line = read_last_line(&log_path).unwrap_or_default();
-            format!(
-                "validator {index} ended with {status}; {} ends: {last_line}",
-                log_path.display()
-            )
+            let description = format!("{status}; {} ends: {last_line}", log_path.display());
+            ValidatorExit { index, has_failed, description }
         });
         Ok(())
     }
 
     /// Also waits until the provers have mapped their working memory.
-    /// Fails if a validator exits first. Skips byzantine validators, which may never be ready.
+    /// Fails with [`ValidatorExit`] if a validator exits first. Skips byzantine validators, which may never be ready.
     pub async fn wait_until_ready(&mut self, entries: &[ValidatorEntry]) -> anyhow::Result<()> {
         let poll_validators = async {
             let mut report_at = Instant::now() + PROGRESS_INTERVAL;
@@ -95,14 +105,18 @@ impl Supervisor {
         };
         tokio::select! {
             result = poll_validators => result,
-            description = self.wait_for_exit() => bail!(description),
+            exit = self.join_next_child() => Err(exit.into()),
         }
     }
 
     /// Describes the next validator that exits. Never completes if none is left.
     pub async fn wait_for_exit(&mut self) -> String {
+        self.join_next_child().await.to_string()
+    }
+
+    async fn join_next_child(&mut self) -> ValidatorExit {
         match self.children.join_next().await {
-            Some(result) => result.unwrap_or_else(|error| error.to_string()),
+            Some(result) => result.expect("the task neither panics nor is aborted"),
             None => std::future::pending().await,
         }
     }

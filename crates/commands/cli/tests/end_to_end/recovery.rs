@@ -4,9 +4,10 @@ use std::path::Path;
 
 use rustix::process::Signal;
 use serde_json::json;
+use silverbrook_node::NodeConfig;
 use silverbrook_storage::check_unlocked;
 
-use crate::harness::{Workspace, lock_machine, wait_until};
+use crate::harness::{Devnet, Workspace, find_free_ports, lock_machine, wait_until};
 
 fn get_finalized_height(workspace: &Workspace) -> u64 {
     workspace.get_status()["heights"]["finalized"].as_u64().unwrap()
@@ -79,6 +80,29 @@ fn validators_stop_when_the_devnet_is_killed() {
         let data_directory = Path::new(devnet.get_field(index, "data_dir"));
         wait_until("the validator exits", || check_unlocked(data_directory).is_ok());
     }
+}
+
+#[test]
+fn devnet_that_is_not_ready_keeps_its_other_validators_when_one_is_killed() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let port = find_free_ports(14).unwrap();
+    let settings = format!("--dir net --validators 7 --accounts 8 --base-port {port}");
+    // Four of seven are no quorum, so none becomes ready.
+    let process = workspace.start_command(&format!("devnet {settings} --only 0-3"));
+    wait_until("the validators start", || process.read_log().contains("started 4 validators"));
+    let mut devnet = Devnet::new(&workspace, process);
+    for (index, signal) in [(0, Signal::KILL), (1, Signal::TERM)] {
+        devnet.send_signal(index, signal);
+        let message = format!("validator {index} ended");
+        wait_until(&message, || devnet.process.read_log().contains(&message));
+    }
+    (4..7).for_each(|index| {
+        let config_path = workspace.get_path(&format!("net/validator-{index}/node.toml"));
+        silverbrook_node::init_data_dir(&NodeConfig::load(&config_path).unwrap()).unwrap();
+        devnet.restart_validator(&workspace, index);
+    });
+    devnet.process.wait_for_ready_line();
+    workspace.expect_json(0, "transfer --cluster net --from 2 --to 3 --amount 1 --timeout 300");
 }
 
 #[test]

@@ -137,12 +137,8 @@ impl Workspace {
         let arguments =
             format!("--dir net --validators {size} --base-port {port} --batch-interval-ms 100");
         let mut process = self.start_command(&format!("devnet {arguments} {extra_arguments}"));
-        wait_until("the devnet is ready", || {
-            assert!(process.child.try_wait().unwrap().is_none(), "{}", process.read_log());
-            process.read_log().lines().any(|line| line == "ready")
-        });
-        let manifest = serde_json::from_str(&self.read_file("net/cluster.json")).unwrap();
-        Devnet { process, manifest, restarted: Vec::new() }
+        process.wait_for_ready_line();
+        Devnet::new(self, process)
     }
 
     /// The status of the devnet's first validator, also if it reports a problem.
@@ -197,6 +193,13 @@ impl Process {
         self.child.try_wait().unwrap().is_none()
     }
 
+    pub fn wait_for_ready_line(&mut self) {
+        wait_until("the process prints `ready`", || {
+            assert!(self.is_running(), "{}", self.read_log());
+            self.read_log().lines().any(|line| line == "ready")
+        });
+    }
+
     pub fn send_signal(&mut self, signal: Signal) {
         if self.is_running() {
             deliver_signal(Pid::from_child(&self.child), signal);
@@ -225,6 +228,12 @@ impl Drop for Process {
 }
 
 impl Devnet {
+    /// `process` has started its validators.
+    pub fn new(workspace: &Workspace, process: Process) -> Self {
+        let manifest = serde_json::from_str(&workspace.read_file("net/cluster.json")).unwrap();
+        Self { process, manifest, restarted: Vec::new() }
+    }
+
     pub fn get_genesis_root(&self) -> &str {
         self.manifest["genesis_root"].as_str().unwrap()
     }
