@@ -128,6 +128,7 @@ time. The current rules and figures are in [docs/](../docs), and [bugs/](bugs/RE
 ## Tests and model-made reviews
 
 - [A development profile, and two tiers of tests](build-profile.md)
+- [What can leave the crate `types`](types-split.md)
 - [A new user's trial of release 2](user-trial.md)
 - [Acting out the manual's warnings](warnings-check.md)
 - [Simulating the replica, and what that found](simulation.md)

@@ -8,8 +8,8 @@ use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
+use silverbrook_crypto::define_bytes;
 
-use crate::digest::define_bytes;
 use crate::limits::{MAX_ANNOTATION_BYTES, MAX_REQUEST_CALLS};
 use crate::{
     Digest, Height, MemberIndex, Operation, Reference, Request, RequestError, RequestKey,

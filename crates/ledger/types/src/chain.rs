@@ -4,9 +4,9 @@ use std::io::{self, Read, Write};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use silverbrook_crypto::define_bytes;
 
 use crate::compact::ExtensionFormat;
-use crate::digest::define_bytes;
 use crate::limits::{MAX_HEIGHT, MAX_ROUND};
 use crate::{
     Batch, BatchProof, Digest, Epoch, FinalityHeader, FinalizedBatch, Height, Round, Signed,

@@ -1,7 +1,8 @@
-//! Numeric newtypes.
+//! Numeric newtypes, and the roots that identify a ledger and a state.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
+use silverbrook_crypto::define_bytes;
 
 macro_rules! define_number {
     ($(#[$attribute:meta])* $name:ident($inner:ty)) => {
@@ -73,6 +74,15 @@ define_number!(
     /// A number of credits. JSON carries it as a decimal string.
     #[serde(into = "String", try_from = "String")]
     Amount(u64)
+);
+define_bytes!(
+    /// Digest of the genesis descriptor. It identifies the ledger.
+    GenesisRoot[32]
+);
+define_bytes!(
+    /// Poseidon2 commitment to all accounts, the account count and the quotas: eight canonical
+    /// field elements, each as a little-endian `u32`.
+    StateRoot[32]
 );
 
 impl Epoch {

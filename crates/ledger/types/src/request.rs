@@ -3,8 +3,8 @@
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use silverbrook_crypto::define_bytes;
 
-use crate::digest::define_bytes;
 use crate::limits::{
     MAX_ANNOTATION_BYTES, MAX_EXPIRY_MS, MAX_REQUEST_CALLS, MAX_REQUEST_OPERATIONS,
 };

@@ -1,25 +1,12 @@
-//! Signature encodings, and the traits behind which the signature algorithms sit.
+//! What a signature covers, and the traits behind which the signature algorithms sit.
 
 use borsh::BorshSerialize;
 
-use crate::digest::define_bytes;
 use crate::limits::FORMAT_VERSION;
 use crate::{
-    ApprovedChange, ChangeError, ChangeProposal, Digest, Epoch, GenesisRoot, MemberIndex,
-    ValidatorIndex,
+    ApprovedChange, BlsSignature, ChangeError, ChangeProposal, Digest, Ed25519PublicKey,
+    Ed25519Signature, Epoch, GenesisRoot, MemberIndex, ValidatorIndex,
 };
-
-define_bytes!(Ed25519PublicKey[32]);
-define_bytes!(Ed25519Signature[64]);
-define_bytes!(
-    /// An uncompressed BLS12-381 public key, so that loading 400 of them takes no square roots.
-    BlsPublicKey[192]
-);
-define_bytes!(
-    /// An uncompressed BLS12-381 signature or aggregate, which parses 50 times faster than a
-    /// compressed one.
-    BlsSignature[96]
-);
 
 /// The ledger and the epoch in which a signature is valid.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -70,14 +57,6 @@ impl SigningDomain {
     fn bind_value(self, value: impl BorshSerialize) -> impl BorshSerialize {
         (FORMAT_VERSION, self.epoch, self.get_root(), value)
     }
-}
-
-/// A validator's secret keys. The simulator substitutes a cheap implementation.
-pub trait ValidatorSigner: Send + Sync {
-    /// Signs with the aggregatable voting key.
-    fn sign_vote(&self, message: Digest) -> BlsSignature;
-    /// Signs with the identity key.
-    fn sign_identity(&self, message: Digest) -> Ed25519Signature;
 }
 
 /// The validators' public keys. An index outside the committee never verifies.

@@ -8,9 +8,9 @@ use crate::limits::{
     MAX_NAME_BYTES,
 };
 use crate::{
-    Action, Authority, BlsPublicKey, ChangeError, ChangeProposal, Digest, Ed25519PublicKey, Epoch,
+    Action, Authority, ChangeError, ChangeProposal, Digest, Ed25519PublicKey, Epoch,
     GenesisDescriptor, LedgerClock, MemberIndex, NewKey, NewMember, NewValidatorKey, Operation,
-    Rules, Setting, ValidatorIndex, compute_quorum,
+    Rules, Setting, ValidatorIndex, ValidatorPublicKey, compute_quorum,
 };
 
 /// Each seal pauses ordering, so all members together regain one change of their own keys per
@@ -62,12 +62,6 @@ pub struct AdminKeyNotice {
     pub key: Ed25519PublicKey,
     /// The timestamp from which the holder of `key` can install it.
     pub end_ms: u64,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct ValidatorPublicKey {
-    pub identity_key: Ed25519PublicKey,
-    pub voting_key: BlsPublicKey,
 }
 
 impl MemberRecord {

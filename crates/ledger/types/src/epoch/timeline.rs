@@ -5,8 +5,8 @@ use std::fmt;
 use std::str::FromStr;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use silverbrook_crypto::define_bytes;
 
-use crate::digest::define_bytes;
 use crate::{Digest, Epoch, EpochHistory, Height};
 
 /// Bounds the size of a stored height and of a cursor. Between timelines that share none of their

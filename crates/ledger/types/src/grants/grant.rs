@@ -1,8 +1,8 @@
 //! A grant, its id, and the terms that its owner signs.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use silverbrook_crypto::define_bytes;
 
-use crate::digest::define_bytes;
 use crate::{AccountId, Digest, MemberIndex};
 
 define_bytes!(

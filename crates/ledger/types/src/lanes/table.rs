@@ -4,9 +4,9 @@ use std::io;
 use std::iter::zip;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use silverbrook_crypto::HashQueue;
 
 use super::entries::iterate_keyed_requests;
-use crate::hash_queue::HashQueue;
 use crate::limits::MAX_MEMBERS;
 use crate::merkle::{MerklePath, MerkleTree};
 use crate::{

@@ -11,6 +11,9 @@ use crate::hash_queue::HashQueue;
 const HASH_BUFFER_BYTES: usize = 16 << 10;
 
 /// Defines a newtype over `[u8; LENGTH]` whose text and JSON form is lowercase hexadecimal.
+///
+/// The calling crate must depend on `borsh`, `hex` and `serde`.
+#[macro_export]
 macro_rules! define_bytes {
     ($(#[$attribute:meta])* $name:ident[$length:expr]) => {
         #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -47,20 +50,9 @@ macro_rules! define_bytes {
     };
 }
 
-pub(crate) use define_bytes;
-
 define_bytes!(
     /// A BLAKE3 digest.
     Digest[32]
-);
-define_bytes!(
-    /// Digest of the genesis descriptor. It identifies the ledger.
-    GenesisRoot[32]
-);
-define_bytes!(
-    /// Poseidon2 commitment to all accounts, the account count and the quotas: eight canonical
-    /// field elements, each as a little-endian `u32`.
-    StateRoot[32]
 );
 
 impl Digest {
@@ -86,7 +78,7 @@ impl Digest {
     }
 
     /// The first 16 bytes.
-    pub(crate) fn truncate(self) -> [u8; 16] {
+    pub fn truncate(self) -> [u8; 16] {
         std::array::from_fn(|index| self.0[index])
     }
 }

@@ -28,7 +28,7 @@ const ROOT: u32 = 8;
 const KEYED_HASH: u32 = 16;
 
 #[derive(Default)]
-pub(crate) struct HashQueue {
+pub struct HashQueue {
     key: Option<&'static [u8; KEY_LEN]>,
     /// The queued inputs, each padded with zeros to whole blocks.
     bytes: Vec<u8>,

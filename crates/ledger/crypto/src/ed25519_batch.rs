@@ -12,12 +12,12 @@ use sha2::{Digest as _, Sha512};
 
 use crate::{Digest, Ed25519PublicKey, Ed25519Signature};
 
-pub(crate) struct DecompressedKey {
+pub struct DecompressedKey {
     encoding: Ed25519PublicKey,
     point: EdwardsPoint,
 }
 
-pub(crate) type BatchItem<'a> = (&'a DecompressedKey, Digest, &'a Ed25519Signature);
+pub type BatchItem<'a> = (&'a DecompressedKey, Digest, &'a Ed25519Signature);
 
 impl DecompressedKey {
     /// `None` if `encoding` is not a curve point, so that no signature is valid under it.
@@ -27,7 +27,7 @@ impl DecompressedKey {
 }
 
 /// Consecutive `items` with the same key share one term of the sum.
-pub(crate) fn verify_batch(items: &[BatchItem]) -> bool {
+pub fn verify_batch(items: &[BatchItem]) -> bool {
     compute_weighted_sum(items).is_some_and(|sum| sum.mul_by_cofactor().is_identity())
 }
 

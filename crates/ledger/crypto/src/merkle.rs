@@ -59,7 +59,7 @@ impl MerkleTree {
 impl MerklePath {
     /// Continues the path, which ends at the root of a subtree, with that root's path `upper`.
     #[must_use]
-    pub(crate) fn join(mut self, upper: &Self) -> Self {
+    pub fn join(mut self, upper: &Self) -> Self {
         self.index |= upper.index << self.siblings.len();
         self.siblings.extend(&upper.siblings);
         self
@@ -79,7 +79,7 @@ impl MerklePath {
 }
 
 /// The root of each of several trees. `nodes` holds their leaves in order, `leaf_counts` of each.
-pub(crate) fn compute_roots(mut nodes: Vec<Digest>, leaf_counts: &[usize]) -> Vec<Digest> {
+pub fn compute_roots(mut nodes: Vec<Digest>, leaf_counts: &[usize]) -> Vec<Digest> {
     let mut end = 0;
     let get_range = |count: &usize| {
         end += count;

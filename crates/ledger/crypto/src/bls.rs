@@ -5,7 +5,7 @@ use std::sync::{Arc, LazyLock, OnceLock};
 use blst::min_sig::{AggregatePublicKey, PublicKey, SecretKey, Signature};
 use blst::{MultiPoint, Pairing, blst_fp12, blst_p1_affine, blst_p2_affine};
 
-use crate::{BlsSignature, Digest, SignerSet, ValidatorIndex};
+use crate::{BlsPublicKey, BlsSignature, Digest};
 
 pub(crate) const SIGNATURE_DOMAIN: &[u8] = b"BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
 
@@ -18,14 +18,14 @@ static NEGATED_GENERATOR: LazyLock<blst_p2_affine> = LazyLock::new(|| {
     negated.to_public_key().into()
 });
 
-/// The voting keys of one committee.
-pub(crate) struct VotingKeys {
+/// The voting keys of one committee. A voter is an index into `keys`.
+pub struct VotingKeys {
     /// By member. `None` without a validator, or if the key is not a curve point.
     pub keys: Vec<Option<Arc<PublicKey>>>,
     total: OnceLock<AggregatePublicKey>,
 }
 
-type ParsedVote = (ValidatorIndex, Signature);
+type ParsedVote = (usize, Signature);
 
 /// The quotient of the two sides of the verification equation, which is 1 for a valid aggregate.
 /// That of a set of votes is the product of those of its parts.
@@ -40,12 +40,8 @@ impl VotingKeys {
         Self { keys, total: OnceLock::new() }
     }
 
-    /// See [`crate::SignatureScheme::verify_votes`].
-    pub fn verify_votes(
-        &self,
-        groups: &[(Digest, Vec<ValidatorIndex>)],
-        aggregate: &BlsSignature,
-    ) -> bool {
+    /// Checks that `aggregate` sums, for each group, its voters' signatures of its message.
+    pub fn verify_votes(&self, groups: &[(Digest, Vec<usize>)], aggregate: &BlsSignature) -> bool {
         let sum_group =
             |(message, voters): &(_, Vec<_>)| Some((*message, self.sum_voters(voters)?));
         let groups: Option<Vec<_>> = groups.iter().map(sum_group).collect();
@@ -55,23 +51,23 @@ impl VotingKeys {
         })
     }
 
-    /// See [`crate::SignatureScheme::find_invalid_votes`].
-    pub fn find_invalid_votes(
+    /// The voters of those `votes` of `message` without which the others add up to a valid aggregate.
+    pub fn find_invalid_votes<'a>(
         &self,
         message: Digest,
-        votes: &[(ValidatorIndex, BlsSignature)],
-    ) -> Vec<ValidatorIndex> {
+        votes: impl Iterator<Item = (usize, &'a BlsSignature)>,
+    ) -> Vec<usize> {
         let (mut parsed, mut invalid_voters) = (Vec::new(), Vec::new());
         for (voter, signature) in votes {
-            match self.get_key(*voter).and(parse_vote(signature)) {
-                Some(point) => parsed.push((*voter, point)),
-                None => invalid_voters.push(*voter),
+            match self.get_key(voter).and(parse_vote(signature)) {
+                Some(point) => parsed.push((voter, point)),
+                None => invalid_voters.push(voter),
             }
         }
         [invalid_voters, self.search_votes(message, &parsed)].concat()
     }
 
-    fn search_votes(&self, message: Digest, votes: &[ParsedVote]) -> Vec<ValidatorIndex> {
+    fn search_votes(&self, message: Digest, votes: &[ParsedVote]) -> Vec<usize> {
         match self.compute_residue(message, votes) {
             Some(residue) => self.bisect_votes(message, votes, residue),
             None if votes.is_empty() => Vec::new(),
@@ -81,12 +77,7 @@ impl VotingKeys {
 
     /// The residue of the second half follows by division. So one invalid vote among `n` costs
     /// log2(`n`) pairing checks, and any number costs fewer than `n`.
-    fn bisect_votes(
-        &self,
-        message: Digest,
-        votes: &[ParsedVote],
-        residue: Residue,
-    ) -> Vec<ValidatorIndex> {
+    fn bisect_votes(&self, message: Digest, votes: &[ParsedVote], residue: Residue) -> Vec<usize> {
         if residue.numerator == residue.denominator {
             return Vec::new();
         } else if let [(voter, _)] = votes {
@@ -105,7 +96,7 @@ impl VotingKeys {
     }
 
     /// Checks each vote's subgroup, which is needed only once a sum lies outside it.
-    fn search_subgroup(&self, message: Digest, votes: &[ParsedVote]) -> Vec<ValidatorIndex> {
+    fn search_subgroup(&self, message: Digest, votes: &[ParsedVote]) -> Vec<usize> {
         let (inside, outside): (Vec<ParsedVote>, Vec<_>) =
             votes.iter().partition(|(_, point)| point.subgroup_check());
         let outside = outside.into_iter().map(|(voter, _)| voter);
@@ -122,31 +113,38 @@ impl VotingKeys {
     }
 
     /// For a majority, subtracts the keys of the others from the total.
-    fn sum_voters(&self, voters: &[ValidatorIndex]) -> Option<PublicKey> {
+    fn sum_voters(&self, voters: &[usize]) -> Option<PublicKey> {
         if voters.is_empty() || voters.iter().any(|&voter| self.get_key(voter).is_none()) {
             return None;
         }
-        let signers = SignerSet::from_iter(voters.iter().copied());
-        if signers.count_signers() < voters.len().max(self.keys.len() / 2 + 1) {
+        let mut is_voter = vec![false; self.keys.len()];
+        voters.iter().for_each(|&voter| is_voter[voter] = true);
+        let distinct_count = is_voter.iter().filter(|&&is_voter| is_voter).count();
+        if distinct_count < voters.len().max(self.keys.len() / 2 + 1) {
             return Some(self.sum_members(voters.iter().copied()).to_public_key());
         }
-        let members = (0..self.keys.len() as u16).map(ValidatorIndex);
+        let members = 0..self.keys.len();
         let mut sum = *self.total.get_or_init(|| self.sum_members(members.clone()));
-        sum.sub_aggregate(&self.sum_members(members.filter(|&member| !signers.contains(member))));
+        sum.sub_aggregate(&self.sum_members(members.filter(|&member| !is_voter[member])));
         Some(sum.to_public_key())
     }
 
-    fn sum_members(&self, members: impl Iterator<Item = ValidatorIndex>) -> AggregatePublicKey {
+    fn sum_members(&self, members: impl Iterator<Item = usize>) -> AggregatePublicKey {
         sum_keys(&Vec::from_iter(members.filter_map(|member| self.get_key(member).copied())))
     }
 
-    fn get_key(&self, validator: ValidatorIndex) -> Option<&PublicKey> {
-        self.keys.get(validator.as_usize())?.as_deref()
+    fn get_key(&self, validator: usize) -> Option<&PublicKey> {
+        self.keys.get(validator)?.as_deref()
     }
 }
 
-/// See [`crate::SignatureScheme::aggregate_votes`].
-pub(crate) fn aggregate_votes(signatures: &[BlsSignature]) -> Option<BlsSignature> {
+/// Returns `None` if `key` is not a curve point. Its proof of possession checks the subgroup.
+pub fn parse_voting_key(key: &BlsPublicKey) -> Option<PublicKey> {
+    PublicKey::deserialize(&key.0).ok()
+}
+
+/// Returns `None` if `signatures` is empty or one of them does not parse.
+pub fn aggregate_votes(signatures: &[BlsSignature]) -> Option<BlsSignature> {
     let points: Vec<_> = signatures.iter().map(parse_vote).collect::<Option<_>>()?;
     (!points.is_empty()).then(|| BlsSignature(points.add().to_signature().serialize()))
 }
