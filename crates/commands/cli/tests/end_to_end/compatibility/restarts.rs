@@ -7,6 +7,7 @@ use silverbrook_ceremony::first_start::RecoveryMarker;
 use silverbrook_storage::{ApprovalLog, Options, Storage, verify_archive};
 use silverbrook_types::{Epoch, Height, ValidatorIndex};
 
+use super::rules::pass_rules_seal;
 use super::{Fixtures, SUBMIT, assert_contains, list_versions, lock_out_release_1, open_storage};
 use crate::epochs::{CLUSTER, submit_transfer};
 use crate::gateway::tokens::add_token;
@@ -81,6 +82,9 @@ fn restarted_ledger_continues_from_its_data_directories_or_from_its_backup_alone
             }
             let devnet = workspace.start_devnet("--accounts 8");
             fixtures.repeat_commands("online");
+            if has_disks {
+                pass_rules_seal(workspace);
+            }
             let (height, url) = (submit_transfer(workspace, 2, ""), devnet.get_field(0, "api_url"));
             workspace.expect_json(0, &format!("audit --genesis-root {genesis_root} --url {url} --min-height {height} --timeout 300"));
             workspace.expect_json(0, &format!("backup create {CONFIG} --output backup"));
@@ -112,6 +116,7 @@ fn approved_restart_with_an_unfinalized_height_is_installed() {
             workspace.expect_json(0, &format!("balance {CLUSTER} --account 7"))["balance"],
             "1000000002"
         );
+        pass_rules_seal(workspace);
 
         let Fixtures { workspace, .. } = Fixtures::copy_version(version);
         let marker = RecoveryMarker::new(&workspace.get_path("member-0/validator.key"));

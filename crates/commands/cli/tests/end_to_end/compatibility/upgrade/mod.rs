@@ -11,6 +11,7 @@ use rustix::process::Signal;
 use serde_json::{Value, json};
 
 use self::stored_state::{Stage, StoredStates};
+use super::rules::pass_rules_seal;
 use super::{assert_contains, copy_tree, get_fixture_directory, list_versions, lock_out_release_1};
 use crate::harness::{Process, Workspace, find_free_ports, lock_machine, wait_until};
 
@@ -55,6 +56,7 @@ fn resume_unfinalized_ledger(version: u16) {
     validators.push(start(2));
     lock_out_release_1(&workspace);
     audit_ledger(&workspace);
+    pass_rules_seal(&workspace);
     check_ledger(&workspace, validators, &stored, Stage::Certified);
 }
 
