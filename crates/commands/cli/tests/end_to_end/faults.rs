@@ -4,7 +4,7 @@ use serde_json::Value;
 
 use crate::harness::{BINARY, Workspace, find_free_ports, lock_machine};
 
-fn run_fault_test(workspace: &Workspace, extra_arguments: &str) -> Value {
+pub fn run_fault_test(workspace: &Workspace, extra_arguments: &str) -> Value {
     let port = find_free_ports(8).unwrap();
     let devnet = format!("--dir net --validators 4 --accounts 100 --base-port {port}");
     let arguments = "--account-quota 2 --rate 200 --fault-duration 1 --timeout 300";

@@ -15,6 +15,7 @@ mod host_names;
 mod payments;
 mod reads;
 mod recovery;
+mod rules_2;
 mod services;
 mod settlement;
 mod storage;

@@ -3,10 +3,12 @@
 use std::time::Duration;
 
 use itertools::Itertools;
-use tokio::time::sleep;
+use silverbrook_runs::Ledger;
+use silverbrook_types::{Call, Height, KeyDigest, Lane, Operation};
+use tokio::time::{Instant, sleep};
 
 use crate::host::{Host, create_call, format_file};
-use crate::ledger::MockLedger;
+use crate::ledger::{DAY, MockLedger};
 
 /// A gateway pays 5 to account 3 under `reference` and `id`, after `submit` has signed `rows`.
 async fn overtake_rows(rows: &str, reference: &str, id: &str, expected: Result<usize, &str>) {
@@ -110,6 +112,30 @@ async fn large_linked_group_is_paid_beside_payments_to_its_payee() {
     let rows = (1..=1024).map(|it| format!("0,3,1,INV-{it},id-{it},{}", it < 1024)).join("\n");
     for seed in 0..10 {
         pay_under_load(seed, &rows).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn reserver_that_dies_delays_a_large_linked_group_only_until_its_reservation_expires() {
+    let rows = (1..=1024).map(|it| format!("0,3,1,INV-{it},id-{it},{}", it < 1024)).join("\n");
+    for seed in 0..10 {
+        let host = Host::connect(&MockLedger::new(seed, None));
+        let ledger = &host.ledger;
+        let call = Call {
+            key: Some(KeyDigest(ledger.draw_bytes())),
+            operations: vec![Operation::PLACEHOLDER],
+            annotation: b"reservation".to_vec(),
+            ..Call::default()
+        };
+        let expiry_ms = ledger.compute_expiry_ms(Duration::from_secs(60));
+        let signed = ledger.sign_calls(None, vec![call], Lane::Rows, Height(0), expiry_ms).unwrap();
+        ledger.run_beside(ledger.send_request(signed, DAY)).await.unwrap();
+
+        let start = Instant::now();
+        ledger.delay_next_request(Duration::ZERO);
+        host.expect_rows("a", &rows, Ok(1024)).await;
+        let elapsed_ms = start.elapsed().as_millis();
+        assert!((2_900..4_500).contains(&elapsed_ms), "seed {seed}: paid after {elapsed_ms} ms");
     }
 }
 

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use itertools::Itertools;
 use serde::Serialize;
-use silverbrook_types::Height;
+use silverbrook_types::{Height, Operation};
 
 use super::reads::find_height_regressions;
 use crate::record::{Outage, Record};
@@ -23,6 +23,9 @@ pub struct Summary {
     /// Responses of single honest validators.
     responses: BTreeMap<String, usize>,
     outcomes: BTreeMap<&'static str, usize>,
+    /// Applied debits under a grant.
+    delegated_payments: usize,
+    seals: usize,
     reads: usize,
     /// Reads in which one validator returned less than a height that it had returned before. Only a
     /// read without a minimum height may do so.
@@ -44,6 +47,13 @@ impl Summary {
         let receipts = record.iterate_receipts().filter(|(s, _)| s.call.validator.is_none());
         let receipts = receipts.collect_vec();
         let outcomes = receipts.iter().flat_map(|(_, receipt)| &receipt.value.leaf.outcomes);
+        let operations = receipts.iter().flat_map(|(submission, receipt)| {
+            let request = &record.requests[submission.request_index].signed.request;
+            request.operations.iter().zip(&receipt.value.leaf.outcomes)
+        });
+        let delegated_payments = operations.filter(|(operation, outcome)| {
+            matches!(operation, Operation::DelegatedTransfer { .. }) && outcome.is_payment()
+        });
         let measure_recovery = |outage: &Outage| {
             let is_new = |index: usize| record.requests[index].created_ms > outage.start_ms;
             let new_receipts = receipts.iter().filter(|(s, _)| is_new(s.request_index));
@@ -61,6 +71,8 @@ impl Summary {
             verdicts: count_responses(false),
             responses: count_responses(true),
             outcomes: outcomes.counts_by(|outcome| outcome.as_str()).into_iter().collect(),
+            delegated_payments: delegated_payments.count(),
+            seals: record.seals.len(),
             reads: record.reads.len(),
             validator_height_regressions: regressions
                 .map(|(read, earlier_height)| {
