@@ -95,4 +95,28 @@ mod tests {
         let cached = cache.verify_certificate(certificate, &epochs).unwrap();
         assert!(Arc::ptr_eq(&verified, &cached));
     }
+
+    #[tokio::test]
+    async fn receipts_that_queue_for_one_check_share_its_result() {
+        let (ledger, ..) = start_ledger([Behaviour::Honest; 4]).await;
+        let epochs = EpochHistory::new(ledger.genesis.clone()).unwrap();
+        let certificate = epochs.get_genesis_certificate().into_inner();
+        // Only a thread that misses the cache before the first one fills it has to queue.
+        for _ in 0..100 {
+            let (cache, barrier) = (CertificateCache::default(), std::sync::Barrier::new(5));
+            let verify = || {
+                barrier.wait();
+                cache.verify_certificate(certificate.clone(), &epochs).unwrap()
+            };
+            let results = std::thread::scope(|scope| {
+                let guard = cache.verification_locks[0].lock();
+                let threads = [(); 4].map(|()| scope.spawn(verify));
+                barrier.wait();
+                std::thread::yield_now();
+                drop(guard);
+                threads.map(|thread| thread.join().unwrap())
+            });
+            assert!(results.iter().all(|result| Arc::ptr_eq(result, &results[0])));
+        }
+    }
 }

@@ -9,7 +9,7 @@ use super::fixture::{Ledger, edit_file, finish_maintenance, list_files};
 use crate::balance_tables::TABLES_NAME;
 use crate::{Snapshot, Storage};
 
-const LAST_HEIGHT: u64 = 200;
+const LAST_HEIGHT: u64 = 280;
 
 fn create_snapshot(ledger: &Ledger, height: u64) -> Snapshot {
     let accounts = ledger.states[height as usize].clone();
@@ -57,7 +57,7 @@ fn rewind_starts_at_the_next_table_whether_that_was_written_on_time_or_later() {
             tables = maintain_tables(&ledger, &storage, directory.path());
         }
         finish_maintenance(&storage);
-        assert!(tables.len() >= 3, "{tables:?}");
+        assert!(tables.len() >= 4, "{tables:?}");
         for (after, last) in std::iter::once(&0).chain(&tables).zip(&tables) {
             assert!(storage.store.history.log.estimate_bytes(after + 1..last + 1) <= 15_000);
         }
@@ -78,7 +78,9 @@ fn damaged_table_is_skipped_and_then_replaced() {
     let tables = maintain_tables(&ledger, &storage, directory.path());
     finish_maintenance(&storage);
     let path = directory.path().join(TABLES_NAME);
-    edit_file(&path.join(&list_files(&path)[0]), |bytes| *bytes.last_mut().unwrap() ^= 1);
-    assert_eq!(check_all_rewinds(&ledger, &storage)[tables[0] as usize], tables[1]);
-    assert_eq!(maintain_tables(&ledger, &storage, directory.path()), tables);
+    for index in [0, 1] {
+        edit_file(&path.join(&list_files(&path)[index]), |bytes| *bytes.last_mut().unwrap() ^= 1);
+        assert_eq!(check_all_rewinds(&ledger, &storage)[tables[index] as usize], tables[index + 1]);
+        assert_eq!(maintain_tables(&ledger, &storage, directory.path()), tables);
+    }
 }
