@@ -164,6 +164,7 @@ impl InjectArguments {
         start.await.context("the validators were not ready within --timeout")??;
         let (directory, entries) = (&devnet.directory, &mut devnet.manifest.validators);
         let inject = async |recorder: &Recorder| {
+            recorder.record.lock().disk_losses = Some(Vec::new());
             let injector = Injector {
                 recorder: Some(recorder),
                 get_verified_height: &|| recorder.client.get_verified_height(),

@@ -197,6 +197,12 @@ impl Injector<'_> {
                 _ => {}
             }
         }
+        if let (Fault::Wipe | Fault::Rollback | Fault::Damage, Some(recorder)) =
+            (fault, self.recorder)
+        {
+            let losses = targets.iter().map(|&validator| (validator, recorder.get_time_ms()));
+            recorder.record.lock().disk_losses.get_or_insert_default().extend(losses);
+        }
         let result = self.hold_fault(targets).await;
         self.start_validators(targets).and(result)
     }

@@ -7,6 +7,7 @@
 mod check;
 pub mod command;
 mod disk;
+mod high_water_mark;
 mod injector;
 mod payments;
 mod record;

@@ -20,6 +20,9 @@ pub struct Record {
     pub submissions: Vec<Submission>,
     pub reads: Vec<Read>,
     pub outages: Vec<Outage>,
+    /// The times at which a stopped validator's disk was wiped, rolled back or damaged. `None` if the
+    /// faults were caused from outside.
+    pub disk_losses: Option<Vec<(ValidatorIndex, u64)>>,
     /// What each honest validator served after the faults ended.
     pub final_views: Vec<FinalView>,
     /// Waits that timed out although no fault was active, and validators that exited by themselves.
@@ -117,6 +120,7 @@ impl Record {
             submissions: Vec::new(),
             reads: Vec::new(),
             outages: Vec::new(),
+            disk_losses: None,
             final_views: Vec::new(),
             failures: Vec::new(),
         }

@@ -27,6 +27,8 @@ pub enum Promise {
     FinalRefusal,
     /// A token pays no more than its daily limit, over all gateways.
     LimitKept,
+    /// No batch with a timestamp after a call's deadline executes it.
+    DeadlineKept,
     /// Feeds and statements equal the ledger.
     TrueHistory,
     /// Each validator keeps every unpruned height, and its backup every height.

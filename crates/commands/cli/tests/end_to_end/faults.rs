@@ -123,9 +123,10 @@ fn each_payment_is_made_once_through_faults_of_gateways_and_history() {
     );
     assert_eq!((&result["violation_count"], &result["history_copies"]), (&0.into(), &8.into()));
     assert_eq!(result["faults"]["NetworkPartition"], 1);
-    for refusal in ["limit_exceeded", "request_conflict"] {
+    for refusal in ["limit_exceeded", "request_conflict", "deadline_passed"] {
         assert!(result["calls"]["gateway"][refusal].as_u64().unwrap() > 0);
     }
+    assert!(result["balance_reads"].as_u64().unwrap() > 0);
     for interface in ["gateway", "submit", "transfer"] {
         assert!(result["calls"][interface]["saved"].as_u64().unwrap() > 0);
     }

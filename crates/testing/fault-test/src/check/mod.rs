@@ -30,6 +30,7 @@ pub fn check_record(record: &Record) -> anyhow::Result<Vec<Violation>> {
     let receipts = requests::check_responses(record, epochs.genesis_root(), &mut violations);
     requests::check_outages(record, &mut violations);
     reads::check_read_heights(record, &mut violations);
+    reads::check_reads_after_receipts(record, &mut violations);
     replay::check_by_replay(record, headers, &receipts, &mut violations);
     chain::check_audits(record, headers, &mut violations);
     Ok(violations.0)

@@ -20,6 +20,7 @@ struct Ledger {
     record: Record,
     committee: Committee,
     model: Model,
+    grants: GrantTable,
     headers: Vec<FinalityHeader>,
 }
 
@@ -52,7 +53,7 @@ impl Ledger {
         let certificate = FinalityCertificate::genesis(&committee).into_inner();
         let (model, headers) = (Model::new(&value), vec![certificate.statement]);
         let record = Record::new(genesis, Certified { certificate, value });
-        let mut ledger = Self { record, committee, model, headers };
+        let mut ledger = Self { record, committee, model, grants: GrantTable::default(), headers };
         for (member, to) in [(0, 1), (1, 2), (2, 3)] {
             ledger.add_request(member, member as u8, create_transfer(member.into(), to, 10, false));
         }
@@ -98,21 +99,40 @@ impl Ledger {
     }
 
     fn finalize_request(&mut self, request_index: usize) {
-        let request = &self.record.requests[request_index].signed.request;
-        let rows: Vec<_> = request.iterate_operations().collect();
+        let (mut batch, members) =
+            (self.create_batch(request_index), MemberRegistry::new(&self.record.genesis));
+        batch.set_grant_decisions(self.grants.decide_batch(
+            &members,
+            self.get_head().timestamp_ms + 1000,
+            &batch,
+        ));
+        self.execute_batch(request_index, batch);
+    }
+
+    fn create_batch(&self, request_index: usize) -> Batch {
+        Batch::new(vec![self.record.requests[request_index].signed.clone()])
+    }
+
+    /// A `batch` without grant decisions denies nothing.
+    fn execute_batch(&mut self, request_index: usize, batch: Batch) {
+        let rows = batch.collect_operations();
         let outcomes = self.model.0.ledger.execute_operations(&rows);
-        self.finalize_outcomes(request_index, &outcomes);
+        self.certify_batch(request_index, batch, &outcomes);
+    }
+
+    fn finalize_outcomes(&mut self, request_index: usize, outcomes: &[RowOutcome]) {
+        self.certify_batch(request_index, self.create_batch(request_index), outcomes);
     }
 
     /// A quorum certifies `outcomes` and the model's state, right or wrong.
-    fn finalize_outcomes(&mut self, request_index: usize, outcomes: &[RowOutcome]) {
-        let mut batch = Batch::new(vec![self.record.requests[request_index].signed.clone()]);
+    fn certify_batch(&mut self, request_index: usize, mut batch: Batch, outcomes: &[RowOutcome]) {
         // The checks must accept batches with and without a salt.
         if request_index.is_multiple_of(2) {
             batch.add_salt();
         }
         let tree = ReceiptTree::new(self.committee.genesis_root(), &batch, outcomes).unwrap();
         let (parent, table) = (self.get_head(), self.model.build_table());
+        self.grants = self.grants.apply_batch(parent.timestamp_ms + 1000, &batch);
         let header = FinalityHeader {
             height: parent.height.next(),
             parent: parent.compute_digest(),
@@ -120,6 +140,7 @@ impl Ledger {
             timestamp_ms: parent.timestamp_ms + 1000,
             state_root: State::new(table.accounts, table.quotas).unwrap().root(),
             receipt_root: tree.root(),
+            grant_root: self.grants.compute_root(),
             ..parent
         };
         self.headers.push(header);
@@ -127,6 +148,34 @@ impl Ledger {
         let receipt = Box::new(Certified { certificate: self.certify_header(header, 3), value });
         let call = create_call(None, header.timestamp_ms);
         self.add_response(request_index, call, Response::Saved(receipt));
+    }
+
+    /// At height 3, member 0 locks account 0 for member 1, until 5,500 ms.
+    fn finalize_lock(&mut self) -> GrantId {
+        let terms = GrantTerms {
+            account: AccountId(0),
+            grantee: MemberIndex(1),
+            expiry_ms: 5500,
+            is_locked: true,
+        };
+        self.add_request(0, 7, Operation::CreateGrant { terms, reference: 0 });
+        self.finalize_request(3);
+        self.grants.iterate_grants().next().unwrap().id
+    }
+
+    /// Adds a request of `member` for 5 credits from account `from`, and returns its index.
+    fn add_debit(&mut self, member: u16, from: u32, grant_id: Option<GrantId>) -> usize {
+        let (request_index, transfer) =
+            (self.record.requests.len(), create_transfer(from, 3, 5, false));
+        let operation = Operation::from_debit(*transfer.get_debit().unwrap(), grant_id);
+        self.add_request(member, 10 + request_index as u8, operation);
+        request_index
+    }
+
+    /// Every validator loses the last height, but the clients' responses stay.
+    fn lose_last_height(&mut self, parent_table: &AccountTable) {
+        self.headers.pop();
+        self.model = Model::new(parent_table);
     }
 
     fn finish_record(mut self) -> Record {
@@ -202,6 +251,29 @@ fn lost_transfer_breaks_p1() {
 }
 
 #[test]
+fn loss_of_the_newest_height_on_every_validator_breaks_p1_or_p2() {
+    let save_and_lose_request = |ledger: &mut Ledger| {
+        let table = ledger.model.build_table();
+        ledger.finalize_request(2);
+        ledger.lose_last_height(&table);
+    };
+    expect_ledger_violation(Promise::P1, "a client saw height 3", save_and_lose_request);
+    expect_ledger_violation(Promise::P1, "a client saw height 3", |ledger| {
+        let table = ledger.model.build_table();
+        ledger.finalize_request(2);
+        ledger.record.submissions.pop();
+        ledger.add_read(Some(0), 3500);
+        ledger.lose_last_height(&table);
+    });
+    // The ledger goes on, so its last height is no lower than the receipt's.
+    expect_ledger_violation(Promise::P2, "height 3 has the headers", |ledger| {
+        save_and_lose_request(ledger);
+        let request_index = ledger.add_debit(0, 0, None);
+        ledger.finalize_request(request_index);
+    });
+}
+
+#[test]
 fn second_header_of_a_height_breaks_p2() {
     expect_ledger_violation(Promise::P2, "height 2 has the headers", |ledger| {
         let fork = FinalityHeader { round: Round(9), ..ledger.get_head() };
@@ -242,6 +314,27 @@ fn stale_or_wrong_read_breaks_p4() {
 }
 
 #[test]
+fn read_below_a_receipt_of_the_same_validator_breaks_p4_unless_its_disk_was_lost() {
+    // Validator 0 sends the receipt of height 2 at 2,000 ms.
+    let create_record = |reader: u16, disk_losses: &[(u16, u64)]| {
+        let mut record = Ledger::new().finish_record();
+        record.submissions[1].call = create_call(Some(0), 2000);
+        record.reads[0].call = create_call(Some(reader), 2200);
+        record.disk_losses = Some(
+            disk_losses.iter().map(|&(index, time_ms)| (ValidatorIndex(index), time_ms)).collect(),
+        );
+        record
+    };
+    for disk_losses in [&[][..], &[(1, 2100)], &[(0, 1900), (0, 2300)]] {
+        let text = "height 1 follows its receipt of height 2";
+        expect_violation(&create_record(0, disk_losses), Promise::P4, text);
+    }
+    for record in [create_record(0, &[(0, 2100)]), create_record(1, &[])] {
+        assert!(check_record(&record).unwrap().is_empty());
+    }
+}
+
+#[test]
 fn finality_or_silence_without_a_quorum_breaks_p5() {
     expect_record_violation(Promise::P5, "request 0 was saved", |record| {
         record.outages.push(Outage { start_ms: 50, end_ms: 1500, reachable: Vec::new() });
@@ -261,6 +354,48 @@ fn certified_wrong_outcome_or_state_breaks_p6() {
     });
     expect_ledger_violation(Promise::P6, "state root of height 3", |ledger| {
         ledger.finalize_outcomes(2, &[RowOutcome::Applied]);
+    });
+}
+
+#[test]
+fn debit_without_a_live_grant_or_despite_a_lock_breaks_p6_and_p7() {
+    // The signer, the debited account, whether it names the grant, and the debits of the grantee before it.
+    let cases = [
+        (2, 0, true, 0, "NoGrant"),
+        (1, 0, true, 2, "NoGrant"),
+        (1, 2, true, 0, "NoGrant"),
+        (0, 0, false, 0, "AccountLocked"),
+    ];
+    for (member, from, names_grant, earlier_count, denial) in cases {
+        let create_ledger = || {
+            let mut ledger = Ledger::new();
+            let grant_id = ledger.finalize_lock();
+            for _ in 0..earlier_count {
+                let request_index = ledger.add_debit(1, 0, Some(grant_id));
+                ledger.finalize_request(request_index);
+            }
+            let request_index = ledger.add_debit(member, from, names_grant.then_some(grant_id));
+            (ledger, request_index)
+        };
+        let (mut honest, request_index) = create_ledger();
+        honest.finalize_request(request_index);
+        let violations = check_record(&honest.finish_record()).unwrap();
+        assert!(violations.is_empty(), "{violations:#?}");
+
+        let (mut faulty, request_index) = create_ledger();
+        faulty.execute_batch(request_index, faulty.create_batch(request_index));
+        let record = faulty.finish_record();
+        expect_violation(&record, Promise::P6, &format!("replay gives [Denied({denial})]"));
+        expect_violation(&record, Promise::P7, "the batch of height");
+    }
+}
+
+#[test]
+fn grant_that_disappears_breaks_p7() {
+    expect_ledger_violation(Promise::P7, "the grants of height 4", |ledger| {
+        ledger.finalize_lock();
+        ledger.grants = GrantTable::default();
+        ledger.finalize_request(2);
     });
 }
 

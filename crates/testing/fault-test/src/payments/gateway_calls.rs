@@ -6,12 +6,14 @@ use std::time::Duration;
 
 use futures_util::{StreamExt, stream};
 use itertools::Itertools;
+use jiff::Timestamp;
 use rand::RngExt;
 use reqwest::header::AUTHORIZATION;
 use reqwest::{Method, RequestBuilder};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use serde_json::json;
+use silverbrook_client::get_unix_time_ms;
 use silverbrook_types::{Height, MemberIndex};
 use tokio::task::JoinSet;
 use tokio::time::{interval, sleep};
@@ -35,6 +37,8 @@ const FINAL_RETRY_CONCURRENCY: usize = 256;
 const KEYS_PER_LIMITED_TOKEN: usize = 16;
 /// This many calls of a limited token start together.
 const LIMITED_CALLS_PER_BURST: usize = 4;
+/// A deadline is less than this far ahead, and mostly so near that it races with ordering.
+const MAX_DEADLINE_DELAY_MS: usize = 10_000;
 
 pub struct GatewayClient {
     pub member: MemberIndex,
@@ -111,13 +115,14 @@ pub async fn send_keys(run: &Run, clients: &[Arc<GatewayClient>], rate: u32, mut
             1 | 2 => {
                 for _ in 0..LIMITED_CALLS_PER_BURST {
                     let Some(index) = client.add_limited_payment(gateway, &mut rng) else { break };
-                    let behaviour = if rng.random() {
-                        Behaviour::PayThroughBothAtOnce
-                    } else {
-                        Behaviour::PayAndAskTheOther
-                    };
+                    let behaviour = draw_behaviour_with_both_gateways(&mut rng);
                     tasks.spawn(client.clone().use_key(index, gateway, behaviour));
                 }
+            }
+            3..=6 => {
+                let index = client.add_payment_with_deadline(gateway, &mut rng);
+                let behaviour = draw_behaviour_with_both_gateways(&mut rng);
+                tasks.spawn(client.clone().use_key(index, gateway, behaviour));
             }
             _ => {}
         }
@@ -129,6 +134,10 @@ pub async fn send_keys(run: &Run, clients: &[Arc<GatewayClient>], rate: u32, mut
         }
     }
     tasks.join_all().await;
+}
+
+fn draw_behaviour_with_both_gateways(rng: &mut Rng) -> Behaviour {
+    if rng.random() { Behaviour::PayThroughBothAtOnce } else { Behaviour::PayAndAskTheOther }
 }
 
 impl GatewayClient {
@@ -206,6 +215,7 @@ impl GatewayClient {
             "history_pruned" => Response::Pruned,
             "request_conflict" => Response::Refused(Refusal::Conflict),
             "limit_exceeded" => Response::Refused(Refusal::LimitExceeded),
+            "deadline_passed" => Response::Refused(Refusal::DeadlinePassed),
             "not_ready" if detail.contains("daily limit cannot be checked") => Response::Pruned,
             "not_ready" => Response::Pending(code),
             _ if retry_after_ms.is_some() => Response::Pending(code),
@@ -228,6 +238,15 @@ impl GatewayClient {
             (second, Constraint::SharedKey(first)),
         ]);
         [first, second]
+    }
+
+    fn add_payment_with_deadline(&self, gateway: usize, rng: &mut Rng) -> usize {
+        let payment = self.draw_payment(gateway, rng.random(), rng);
+        let deadline_ms = get_unix_time_ms() + draw_skewed_index(rng, MAX_DEADLINE_DELAY_MS) as u64;
+        let mut record = self.run.record.lock();
+        let index = record.add_payment(payment);
+        record.constraints.insert(index, Constraint::Deadline(deadline_ms));
+        index
     }
 
     /// `None` once all limited tokens are used up.
@@ -336,12 +355,18 @@ impl GatewayClient {
             1 if Uuid::try_parse(key).is_ok() => key.to_uppercase(),
             _ => key.to_owned(),
         };
+        let mut body = json!({ "transfers": payment.transfers });
+        if let Some(&Constraint::Deadline(deadline_ms)) =
+            self.run.record.lock().constraints.get(&index)
+        {
+            body["deadline"] = json!(Timestamp::UNIX_EPOCH + Duration::from_millis(deadline_ms));
+        }
         let add_content = |request: RequestBuilder| {
             let request = self
                 .select_token(index, request)
                 .header("idempotency-key", key)
                 .header("content-type", "application/json");
-            request.body(json!({ "transfers": payment.transfers }).to_string())
+            request.body(body.to_string())
         };
         let path = format!("transfers?wait_ms={WAIT_MS}");
         convert_submission(self.call_gateway(gateway, (Method::POST, &path), add_content).await)

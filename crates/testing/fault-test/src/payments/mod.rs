@@ -145,13 +145,18 @@ impl Arguments {
         let result = timeout(self.load.timeout, binary::initialize_devnet(devnet)).await;
         result.context("the validators were not ready within --timeout")??;
         let manifest = read_json(&directory.get_manifest_path())?;
-        let (start, midnight_ms) = (Instant::now(), Some(DAY_MS - 1 - get_unix_time_ms() % DAY_MS));
+        let (start, start_unix_ms) = (Instant::now(), get_unix_time_ms());
+        let midnight_ms = Some(DAY_MS - 1 - start_unix_ms % DAY_MS);
         Ok(Run {
             network: RelayNetwork::start(&directory, &manifest).await?,
             manifest,
             binary,
             directory,
-            record: Mutex::new(PaymentRecord { midnight_ms, ..PaymentRecord::default() }),
+            record: Mutex::new(PaymentRecord {
+                start_unix_ms,
+                midnight_ms,
+                ..PaymentRecord::default()
+            }),
             start,
             faults_ended: SetOnce::new(),
             timeout: self.load.timeout,
@@ -193,6 +198,8 @@ impl Arguments {
             let duration = self.schedule.fault_duration;
             run.record_failure(pair.inject_faults(&self.gateway_faults, duration, create_rng()))
         }));
+        let balance_readers =
+            clients.iter().map(|client| readers::read_latest_balances(run, client, create_rng()));
         let send_payments = async {
             let validator_faults = async {
                 run.record_failure(self.inject_faults(
@@ -212,6 +219,7 @@ impl Arguments {
                 gateway_calls::send_keys(run, &clients, self.load.rate, key_rng),
                 join_all(users.into_iter().map(|user| run.record_failure(user.run_commands()))),
                 readers::read_statements(run, statement_rng),
+                join_all(balance_readers),
             );
             join_all(clients.iter().map(|client| client.retry_sample_on_each_gateway())).await;
             _ = final_height.set(run.get_saved_height());

@@ -12,7 +12,7 @@ use tokio::time::sleep;
 use super::binary::{parse_result, read_csv};
 use super::gateway_calls::{GatewayClient, WAIT_MS};
 use super::gateways::GATEWAY_COUNT;
-use super::record::{Balances, Feed, LedgerEntry, Statement};
+use super::record::{BalanceRead, Balances, Feed, LedgerEntry, Statement};
 use super::{POLL_INTERVAL, Rng, Run};
 use crate::requests::draw_skewed_index;
 
@@ -72,6 +72,26 @@ pub async fn follow_feed(
     };
     run.record.lock().feeds.insert(member, feed);
     result.with_context(|| format!("the feed of member {member} at the cursor {cursor}"))
+}
+
+/// Reads balances of the member from its gateways in turn, until the faults end. The reads may fail.
+pub async fn read_latest_balances(run: &Run, client: &GatewayClient, mut rng: Rng) {
+    for gateway in (0..GATEWAY_COUNT).cycle().take_while(|_| !run.faults_ended.initialized()) {
+        let account = run.draw_transfer(client.member, &mut rng).from;
+        let (path, start_ms) = (format!("accounts/{account}?wait_ms={WAIT_MS}"), run.get_time_ms());
+        match client.call_gateway(gateway, (Method::GET, &path), |request| request).await {
+            Ok(read) => {
+                let read = BalanceRead { start_ms, end_ms: run.get_time_ms(), ..read };
+                run.record.lock().add_balance_read(read);
+            }
+            Err(response) if response.is_final() => {
+                let failure = format!("gateway {gateway} answered {response} to {path}");
+                run.record.lock().failures.push(failure);
+            }
+            Err(_) => {}
+        }
+        sleep(POLL_INTERVAL).await;
+    }
 }
 
 /// Reads statements of random accounts from random validators until the faults end. They may fail.

@@ -19,6 +19,8 @@ pub const DAILY_LIMIT: u64 = 400;
 
 #[derive(Default)]
 pub struct PaymentRecord {
+    /// The Unix time of the start of the run.
+    pub start_unix_ms: u64,
     pub initial_balances: Vec<u64>,
     pub payments: Vec<Payment>,
     /// By payment index.
@@ -26,7 +28,8 @@ pub struct PaymentRecord {
     /// The end of the first UTC day, when daily limits start again.
     pub midnight_ms: Option<u64>,
     pub calls: Vec<Call>,
-    /// The highest height of a reported result.
+    pub balance_reads: Vec<BalanceRead>,
+    /// The highest height of a reported result or balance.
     pub saved_height: Height,
     /// By member. Member `i` owns each account whose id is `i` modulo their number.
     pub feeds: BTreeMap<MemberIndex, Feed>,
@@ -67,12 +70,15 @@ pub enum Constraint {
     DailyLimit(usize),
     /// The payment at this index has the same key.
     SharedKey(usize),
+    /// Every call has this deadline, as a Unix time.
+    Deadline(u64),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Refusal {
     Conflict,
     LimitExceeded,
+    DeadlinePassed,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -123,6 +129,8 @@ pub struct SavedTransfer {
 pub struct LedgerEntry {
     pub height: Height,
     pub index: u32,
+    /// A Unix time.
+    pub timestamp_ms: u64,
     pub member: MemberIndex,
     pub status: String,
     pub from: AccountId,
@@ -147,6 +155,18 @@ pub struct Statement {
     pub closing_balance: Amount,
     #[serde(skip)]
     pub lines: Vec<LedgerEntry>,
+}
+
+/// A gateway's response to a read of the latest balance, without `min_height`.
+#[derive(Debug, Deserialize)]
+pub struct BalanceRead {
+    pub account: AccountId,
+    pub balance: Amount,
+    pub height: Height,
+    #[serde(skip)]
+    pub start_ms: u64,
+    #[serde(skip)]
+    pub end_ms: u64,
 }
 
 pub struct Balances {
@@ -184,6 +204,11 @@ impl PaymentRecord {
                 results.iter().map(|result| result.height).fold(self.saved_height, Ord::max);
         }
         self.calls.push(call);
+    }
+
+    pub fn add_balance_read(&mut self, read: BalanceRead) {
+        self.saved_height = self.saved_height.max(read.height);
+        self.balance_reads.push(read);
     }
 
     /// The latest keyed payment of `member` that a command can repeat.
@@ -267,6 +292,7 @@ impl Response {
             Self::Unpaid(name) | Self::Pending(name) => name,
             Self::Refused(Refusal::Conflict) => "request_conflict",
             Self::Refused(Refusal::LimitExceeded) => "limit_exceeded",
+            Self::Refused(Refusal::DeadlinePassed) => "deadline_passed",
             Self::Pruned => "history_pruned",
             Self::Interrupted => "interrupted",
             Self::Unexpected(_) => "unexpected",

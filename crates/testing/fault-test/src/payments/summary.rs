@@ -19,6 +19,7 @@ pub struct Summary<'a> {
     faults: &'a BTreeMap<String, usize>,
     feed_entries: usize,
     statements: usize,
+    balance_reads: usize,
     /// Validators and backups whose history was read.
     history_copies: usize,
     pruned_heights: u64,
@@ -55,6 +56,7 @@ impl<'a> Summary<'a> {
             faults: &record.fault_counts,
             feed_entries: record.feeds.values().map(|feed| feed.entries.len()).sum(),
             statements: record.statements.len(),
+            balance_reads: record.balance_reads.len(),
             history_copies: record
                 .history_copies
                 .iter()

@@ -1,5 +1,6 @@
 //! Compares what the clients intended and were told with the ledger.
 
+mod balance_reads;
 mod refusals;
 #[cfg(test)]
 mod tests;
@@ -11,7 +12,8 @@ use silverbrook_types::{AccountId, Height};
 use uuid::Uuid;
 
 use super::record::{
-    Balances, Call, HistoryCopy, LedgerEntry, Payment, PaymentRecord, Response, Statement,
+    Balances, Call, Constraint, HistoryCopy, LedgerEntry, Payment, PaymentRecord, Response,
+    Statement,
 };
 use crate::violation::{Violation, Violations, require};
 
@@ -25,6 +27,7 @@ pub fn check_record(record: &PaymentRecord) -> Vec<Violation> {
     check_saved_results(record, &mut violations);
     check_other_responses(record, &mut violations);
     refusals::check_refusals(record, &mut violations);
+    balance_reads::check_balance_reads(record, &mut violations);
     check_feeds(record, &mut violations);
     check_statements(record, &mut violations);
     check_stored_history(record, &mut violations);
@@ -32,7 +35,7 @@ pub fn check_record(record: &PaymentRecord) -> Vec<Violation> {
 }
 
 /// A transfer applies at most once for each payment that holds it. A rejection is final for a key,
-/// but a file's rejected row may be tried again.
+/// but a file's rejected row may be tried again. None executes after its deadline.
 fn check_executions(record: &PaymentRecord, violations: &mut Violations) {
     let payments = record
         .payments
@@ -40,6 +43,22 @@ fn check_executions(record: &PaymentRecord, violations: &mut Violations) {
         .flat_map(|payment| payment.transfers.iter().map(move |&transfer| (transfer, payment)));
     let payments = payments.into_group_map();
     let executions = record.ledger.iter().into_group_map_by(|entry| entry.get_transfer());
+    for (&index, &constraint) in &record.constraints {
+        let (Constraint::Deadline(deadline_ms), payment) = (constraint, &record.payments[index])
+        else {
+            continue;
+        };
+        let entries = payment.transfers.iter().filter_map(|transfer| executions.get(transfer));
+        for LedgerEntry { timestamp_ms, .. } in entries.flatten() {
+            require!(
+                violations,
+                DeadlineKept,
+                *timestamp_ms <= deadline_ms,
+                "{} has the deadline {deadline_ms} ms, but executed at {timestamp_ms} ms",
+                describe_payment(payment)
+            );
+        }
+    }
     for (transfer, entries) in
         executions.iter().sorted_by_key(|(_, entries)| entries[0].get_position())
     {
@@ -160,9 +179,7 @@ fn check_feeds(record: &PaymentRecord, violations: &mut Violations) {
 }
 
 fn check_statements(record: &PaymentRecord, violations: &mut Violations) {
-    let applied = record.ledger.iter().filter(|entry| entry.is_applied());
-    let by_account =
-        applied.flat_map(|entry| [(entry.from, entry), (entry.to, entry)]).into_group_map();
+    let by_account = group_applied_entries(record);
     for statement in &record.statements {
         let &Statement { account, from_height, to_height, .. } = statement;
         let subject =
@@ -190,6 +207,13 @@ fn check_statements(record: &PaymentRecord, violations: &mut Violations) {
 /// The certified balances show that the exported ledger is complete.
 fn check_stored_history(record: &PaymentRecord, violations: &mut Violations) {
     for Balances { validator, height, balances } in &record.final_balances {
+        require!(
+            violations,
+            HistoryKept,
+            *height >= record.saved_height,
+            "validator {validator} ends at height {height}, but a client saw height {}",
+            record.saved_height
+        );
         let expected = apply_entries(record, record.get_entries(Height(0)..=*height).iter());
         require!(
             violations,
@@ -211,6 +235,11 @@ fn check_stored_history(record: &PaymentRecord, violations: &mut Violations) {
             require!(violations, HistoryKept, false, "{source} {difference}");
         }
     }
+}
+
+fn group_applied_entries(record: &PaymentRecord) -> HashMap<AccountId, Vec<&LedgerEntry>> {
+    let applied = record.ledger.iter().filter(|entry| entry.is_applied());
+    applied.flat_map(|entry| [(entry.from, entry), (entry.to, entry)]).into_group_map()
 }
 
 /// The initial balances after the applied transfers of `entries`.

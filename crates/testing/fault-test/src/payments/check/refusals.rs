@@ -2,6 +2,8 @@
 
 use std::collections::{HashMap, HashSet};
 
+use silverbrook_types::limits::MAX_CLOCK_DRIFT_MS;
+
 use super::describe_call;
 use crate::payments::record::{Constraint, DAILY_LIMIT, PaymentRecord, Refusal, Response};
 use crate::violation::{Violations, require};
@@ -55,6 +57,9 @@ pub fn check_refusals(record: &PaymentRecord, violations: &mut Violations) {
             (Refusal::LimitExceeded, Some(&Constraint::DailyLimit(token))) => {
                 let amount: u64 = payment.transfers.iter().map(|transfer| transfer.amount.0).sum();
                 spending[&(payment.member, token)].1 + amount > DAILY_LIMIT
+            }
+            (Refusal::DeadlinePassed, Some(&Constraint::Deadline(deadline_ms))) => {
+                deadline_ms < record.start_unix_ms + call.end_ms + MAX_CLOCK_DRIFT_MS
             }
             _ => false,
         };

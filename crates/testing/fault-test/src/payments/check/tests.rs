@@ -24,6 +24,7 @@ fn create_record() -> PaymentRecord {
         let entry = LedgerEntry {
             height,
             index: 0,
+            timestamp_ms: 1000 * height.0,
             member,
             status: status.clone(),
             from,
@@ -76,6 +77,28 @@ fn execute_again(record: &mut PaymentRecord, index: usize) -> &mut LedgerEntry {
     record.ledger.last_mut().unwrap()
 }
 
+fn add_balance_read(record: &mut PaymentRecord, time_ms: u64, height: u64, balance: u64) {
+    let (account, balance, height) = (AccountId(1), Amount(balance), Height(height));
+    record.add_balance_read(BalanceRead {
+        account,
+        balance,
+        height,
+        start_ms: time_ms,
+        end_ms: time_ms + 1,
+    });
+}
+
+/// Removes height 3 from the ledger, and from all that is read at the end.
+fn lose_last_height(record: &mut PaymentRecord) {
+    record.ledger.pop();
+    for feed in record.feeds.values_mut() {
+        *feed = Feed { entries: record.ledger.clone(), complete_height: Height(2) };
+    }
+    (record.final_balances[0].height, record.final_balances[0].balances) =
+        (Height(2), vec![80, 120]);
+    record.history_copies[0].entries.as_mut().unwrap().pop();
+}
+
 fn start_pruning(record: &mut PaymentRecord, start_ms: u64) {
     record.pruning = Some(Pruning { start_ms, last_height: Height(1), pruned_height_count: 1 });
 }
@@ -91,6 +114,10 @@ fn expect_violation(promise: Promise, text: &str, plant_bug: impl FnOnce(&mut Pa
 fn valid_record_passes() {
     let mut record = create_record();
     add_call(&mut record, 0, 900, Response::Unpaid("unknown_request".to_owned()));
+    record.constraints.insert(0, Constraint::Deadline(1000));
+    add_balance_read(&mut record, 1000, 0, 100);
+    // No gateway has reported height 2.
+    add_balance_read(&mut record, 2500, 1, 110);
     start_pruning(&mut record, 4000);
     add_call(&mut record, 0, 5000, Response::Pruned);
     execute_again(&mut record, 1).status = "insufficient_funds".to_owned();
@@ -115,6 +142,51 @@ fn reported_payment_that_was_not_made_is_detected() {
     expect_violation(TrueResult, "the ledger lacks", |record| record.ledger[0].amount.0 = 1);
     expect_violation(TrueResult, "the result of payment 1", |record| {
         record.calls[2].response = record.calls[1].response.clone();
+    });
+}
+
+#[test]
+fn loss_of_the_newest_height_on_every_validator_is_detected() {
+    expect_violation(TrueResult, "the ledger lacks", lose_last_height);
+    expect_violation(HistoryKept, "a client saw height 3", |record| {
+        record.calls[2].response = Response::Interrupted;
+        record.saved_height = Height(2);
+        add_balance_read(record, 3500, 3, 130);
+        lose_last_height(record);
+    });
+}
+
+#[test]
+fn execution_after_a_deadline_or_false_refusal_for_one_is_detected() {
+    expect_violation(DeadlineKept, "deadline 999 ms, but executed at 1000 ms", |record| {
+        record.constraints.insert(0, Constraint::Deadline(999));
+    });
+    let refusal = Response::Refused(Refusal::DeadlinePassed);
+    expect_violation(FinalRefusal, "but it executed", |record| {
+        record.constraints.insert(0, Constraint::Deadline(1000));
+        add_call(record, 0, 1500, refusal.clone());
+    });
+    // Payment 3 never executes.
+    let refuse_payment = |record: &mut PaymentRecord, time_ms| {
+        let mut payment = record.payments[0].clone();
+        payment.transfers[0].amount = Amount(1);
+        let index = record.add_payment(payment);
+        record.constraints.insert(index, Constraint::Deadline(9000));
+        add_call(record, index, time_ms, refusal.clone());
+    };
+    let mut record = create_record();
+    refuse_payment(&mut record, 9001);
+    assert!(check_record(&record).is_empty());
+    expect_violation(FinalRefusal, "no cause", |record| refuse_payment(record, 5000));
+}
+
+#[test]
+fn wrong_balance_or_height_below_that_of_any_gateway_is_detected() {
+    expect_violation(P4, "expected Some(120)", |record| add_balance_read(record, 2500, 2, 110));
+    expect_violation(P4, "follows height 1", |record| add_balance_read(record, 1001, 0, 100));
+    expect_violation(P4, "follows height 3", |record| {
+        add_balance_read(record, 3500, 3, 130);
+        add_balance_read(record, 3600, 2, 120);
     });
 }
 
