@@ -18,8 +18,8 @@ pub struct NetworkConfig {
     /// Every validator by index, this one included. `None` for one that was removed.
     pub peers: Vec<Option<PeerConfig>>,
     pub public_handler: PublicHandler,
-    /// A link that carries nothing for this long is closed. An idle link carries a keepalive every
-    /// third of it, so all validators should use the same value.
+    /// A link that carries nothing for this long is closed, and a third later in a large mesh. It also
+    /// sets the interval of keepalives, so all validators should use the same value.
     pub silence_timeout: Duration,
 }
 

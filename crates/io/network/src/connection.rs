@@ -12,15 +12,12 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::time::{Instant, MissedTickBehavior, interval_at, timeout_at};
 
 use crate::chunk::{ChunkHeader, FRAME_OVERHEAD_BYTES, HEADER_BYTES, KEEPALIVE};
+use crate::link_monitor::{LinkActivity, LinkMonitor};
 use crate::network::Mesh;
 use crate::outbox::Outbox;
 use crate::rate_limiter::RateLimiter;
 use crate::tls::Stream;
 
-/// Time is counted in this process's own ticks, so that pausing it does not time out its peers.
-const TICKS_PER_SILENCE_TIMEOUT: u32 = 3;
-/// A peer that accepts no write for five silence timeouts is disconnected, which frees its queues.
-const MAX_BLOCKED_WRITE_TICKS: u32 = 5 * TICKS_PER_SILENCE_TIMEOUT;
 /// Each peer may send an equal share of this per second, or `MIN_PEER_BYTES_PER_SECOND`.
 const SHARED_BYTES_PER_SECOND: usize = 1 << 30;
 const MIN_PEER_BYTES_PER_SECOND: usize = 16 << 20;
@@ -66,14 +63,6 @@ pub(crate) async fn run_connection(
         result = connection.write_chunks(writer) => result,
         result = connection.monitor_progress() => result,
     }
-}
-
-/// The next multiple of `period` on the wall clock. All validators then send their keepalives
-/// together, so a process wakes a few times for all of them, and not once for each peer.
-fn find_next_tick(period: Duration) -> Instant {
-    let unix_time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-    Instant::now() + period
-        - Duration::from_nanos((unix_time.as_nanos() % period.as_nanos()) as u64)
 }
 
 impl Connection<'_> {
@@ -163,28 +152,23 @@ impl Connection<'_> {
     }
 
     async fn monitor_progress(&self) -> io::Result<Infallible> {
-        let period = self.mesh.silence_timeout / TICKS_PER_SILENCE_TIMEOUT;
-        let mut ticks = interval_at(find_next_tick(period), period);
+        let mesh = self.mesh;
+        let mut monitor =
+            LinkMonitor::new(mesh.silence_timeout, mesh.validator_count.load(Relaxed));
+        let unix_time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+        let delay = monitor.get_first_delay(unix_time, [mesh.index, self.peer]);
+        let mut ticks = interval_at(Instant::now() + delay, monitor.period());
         ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);
-        let (mut silent_ticks, mut blocked_write_ticks) = (0, 0);
         loop {
             ticks.tick().await;
-            let is_live =
-                self.has_read.swap(false, Relaxed) || self.is_reader_blocked.load(Relaxed);
-            silent_ticks = if is_live { 0 } else { silent_ticks + 1 };
-            let has_written = self.has_written.swap(false, Relaxed);
-            blocked_write_ticks = if has_written { 0 } else { blocked_write_ticks + 1 };
-            if silent_ticks >= TICKS_PER_SILENCE_TIMEOUT {
-                let silence = period * silent_ticks;
-                return Err(io::Error::other(format!("the peer sent nothing for {silence:.1?}")));
-            }
-            if blocked_write_ticks >= MAX_BLOCKED_WRITE_TICKS {
-                let delay = period * blocked_write_ticks;
-                return Err(io::Error::other(format!("the peer read nothing for {delay:.1?}")));
-            }
-            if !self.has_written_frame.swap(false, Relaxed) {
+            let activity = LinkActivity {
+                is_live: self.has_read.swap(false, Relaxed) || self.is_reader_blocked.load(Relaxed),
+                has_written: self.has_written.swap(false, Relaxed),
+                has_written_frame: self.has_written_frame.swap(false, Relaxed),
+            };
+            if monitor.handle_tick(activity)? {
                 self.is_keepalive_due.store(true, Relaxed);
-                self.mesh.get_peer(self.peer).writer_wakeup.notify_one();
+                mesh.get_peer(self.peer).writer_wakeup.notify_one();
             }
         }
     }

@@ -12,6 +12,7 @@ mod counters;
 mod inbox;
 mod instances;
 mod link;
+mod link_monitor;
 mod network;
 mod outbox;
 mod public;
