@@ -10,7 +10,6 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::RwLock;
-use rayon::ThreadPool;
 use silverbrook_network::{Event, Inbox, Lane, Network};
 use silverbrook_read_api::Receipts;
 use silverbrook_replica::{
@@ -71,7 +70,7 @@ pub(crate) struct Handles {
 pub(crate) struct Workers {
     pub writer: StorageWriter,
     /// The replica bounds the jobs of each kind that are in flight.
-    pub long_jobs: ThreadPool,
+    pub long_jobs: crossbeam_channel::Sender<WorkerTask>,
     pub short_jobs: crossbeam_channel::Sender<WorkerTask>,
     pub prover: ProverHandle,
     pub state_sync: StateSyncHandle,
@@ -322,7 +321,8 @@ impl<'a> Driver<'a> {
                 }
                 Output::Job(job) => {
                     let (handles, context) = (handles.clone(), self.context.clone());
-                    let is_long = job.is_long();
+                    let Workers { long_jobs, short_jobs, .. } = self.workers;
+                    let workers = if job.is_long() { long_jobs } else { short_jobs };
                     let run_job = move || {
                         let (name, start) = (job.get_name(), Instant::now());
                         let result = Box::new(job.run_with_ids(
@@ -336,11 +336,7 @@ impl<'a> Driver<'a> {
                         }
                         handles.driver.send(Input::JobResult { generation, result });
                     };
-                    if is_long {
-                        self.workers.long_jobs.spawn_fifo(run_job);
-                    } else {
-                        self.workers.short_jobs.send(Box::new(run_job)).ok();
-                    }
+                    workers.send(Box::new(run_job)).ok();
                 }
                 Output::Prove(task) => self.workers.prover.send(ProverCommand::Prove(task)),
                 Output::ExecuteAhead(batch) => {

@@ -164,8 +164,8 @@ impl Node {
         membership.publish_addresses(&identity, &config.advertise);
         let access = Arc::new(AccessControl::new(&config, &identity)?);
         let head = get_finalized_head(&recovered.state);
-        let jobs = supervisor.build_pool("job", Priority::Checking, threads.get_job_count())?;
-        let accounts = jobs.install(|| {
+        let pool = supervisor.build_pool("start", Priority::Voting, threads.get_job_count())?;
+        let accounts = pool.install(|| {
             CertifiedState::restore(
                 &config.get_genesis_files(),
                 &epochs,
@@ -182,7 +182,7 @@ impl Node {
             limit.fit_duties(circuits.get_latest_circuit(), account_count, &mut config.threads);
         }
         let proof_system =
-            jobs.install(|| StarkProofSystem::new(circuits, metrics.clone(), account_count));
+            pool.install(|| StarkProofSystem::new(circuits, metrics.clone(), account_count));
         let config = Arc::new(config);
         let factory = ReplicaFactory {
             config: config.clone(),
@@ -223,7 +223,6 @@ impl Node {
             inboxes,
             factory,
             replica,
-            jobs,
             access: node.access.clone(),
             api_listener,
             api_runtime: api_handle,

@@ -5,7 +5,6 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use parking_lot::{Mutex, RwLock};
-use rayon::ThreadPool;
 use silverbrook_health::ReportExchange;
 use silverbrook_network::{Inboxes, Network};
 use silverbrook_peers::PeerTable;
@@ -55,7 +54,6 @@ pub(crate) struct Resources {
     pub inboxes: Inboxes,
     pub factory: ReplicaFactory,
     pub replica: NextReplica,
-    pub jobs: ThreadPool,
     pub access: Arc<AccessControl>,
     pub api_listener: TcpListener,
     pub api_runtime: Handle,
@@ -65,7 +63,7 @@ pub(crate) struct Resources {
 
 pub(crate) fn start_services(resources: Resources) -> Result<(), NodeError> {
     let Resources { config, identity, supervisor, metrics, storage, network, .. } = resources;
-    let Resources { head, inboxes, replica, jobs, api_runtime, started_at, .. } = resources;
+    let Resources { head, inboxes, replica, api_runtime, started_at, .. } = resources;
     let index_count = identity.epochs.get_latest().committee.index_count();
     let peers = PeerTable::new(identity.index, index_count);
     let (driver, driver_channels) = DriverHandle::new(peers);
@@ -198,12 +196,12 @@ pub(crate) fn start_services(resources: Resources) -> Result<(), NodeError> {
         aggregation: aggregation.clone(),
         started_at,
     });
-    let short_jobs =
-        supervisor.spawn_workers("short_job", Priority::Voting, config.threads.get_job_count())?;
+    let spawn_workers =
+        |name| supervisor.spawn_workers(name, Priority::Voting, config.threads.get_job_count());
     let workers = Workers {
         writer,
-        long_jobs: jobs,
-        short_jobs,
+        long_jobs: spawn_workers("job")?,
+        short_jobs: spawn_workers("short_job")?,
         prover,
         state_sync,
         disk_pool: peer_pool.clone(),

@@ -17,8 +17,6 @@ use crate::NodeError;
 #[derive(Clone, Copy)]
 pub enum Priority {
     Voting = 0,
-    /// Checks of a whole batch or proof, which take milliseconds.
-    Checking = 1,
     Serving = 3,
     Background = 5,
     Proving = 10,
@@ -231,16 +229,17 @@ impl Priority {
             tracing::warn!(%error, "cannot lower the priority of a thread");
         }
         #[cfg(target_os = "linux")]
-        set_time_slice();
+        if self as i32 >= Self::Background as i32 {
+            lengthen_time_slice();
+        }
     }
 }
 
 /// Whatever its niceness, a running thread finishes its slice of 2 to 3 ms before one that wakes up
-/// runs. From Linux 6.12 on, a thread with a shorter slice preempts it at once. So the slice grows with the
-/// niceness. Earlier kernels ignore this.
+/// runs. From Linux 6.12 on, a thread with a shorter slice preempts it at once. Earlier kernels ignore this.
 #[cfg(target_os = "linux")]
-fn set_time_slice() {
-    const SLICE_NS_PER_NICENESS: u64 = 500_000;
+fn lengthen_time_slice() {
+    const SLICE_NS: u64 = 10_000_000;
     let Ok(niceness) = rustix::process::getpriority_process(None) else { return };
     let attributes = libc::sched_attr {
         size: size_of::<libc::sched_attr>() as u32,
@@ -248,7 +247,7 @@ fn set_time_slice() {
         sched_flags: libc::SCHED_FLAG_KEEP_POLICY as u64,
         sched_nice: niceness,
         sched_priority: 0,
-        sched_runtime: SLICE_NS_PER_NICENESS * (niceness.max(0) as u64 + 1),
+        sched_runtime: SLICE_NS,
         sched_deadline: 0,
         sched_period: 0,
     };
