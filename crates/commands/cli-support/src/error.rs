@@ -1,7 +1,6 @@
 //! The distinction between bad input (exit code 2) and other failures (exit code 1).
 
 use std::fmt::Display;
-use std::process::ExitCode;
 
 use silverbrook_api::ErrorCode;
 use silverbrook_client::ClientError;
@@ -34,7 +33,7 @@ impl<T, E: Display> InputContext<T> for Result<T, E> {
     }
 }
 
-pub fn get_exit_code(error: &anyhow::Error) -> ExitCode {
+pub fn get_exit_code(error: &anyhow::Error) -> u8 {
     let is_future_time = matches!(error.downcast_ref(), Some(ClientError::Refused(problem)) if problem.code == ErrorCode::PeriodNotEnded);
-    ExitCode::from(if error.is::<InputError>() || is_future_time { 2 } else { 1 })
+    if error.is::<InputError>() || is_future_time { 2 } else { 1 }
 }

@@ -1,4 +1,6 @@
-//! Signals and memory settings of this process.
+//! Signals, memory settings and the exit of this process.
+
+use std::sync::atomic::{AtomicU8, Ordering};
 
 use rustix::process::{Signal, getpid, kill_process};
 use tokio::signal::unix::{SignalKind, signal};
@@ -42,4 +44,18 @@ pub fn disable_huge_pages() {
     if let Err(error) = rustix::thread::disable_transparent_huge_pages(true) {
         tracing::warn!(%error, "cannot disable transparent huge pages");
     }
+}
+
+/// Flushes standard output and exits with `code`, without running the destructors of C libraries. Other threads may
+/// still use those: AWS-LC aborts the process if one starts its first TLS handshake after its destructor.
+#[expect(unsafe_code, reason = "the handler only ends the process")]
+pub fn exit_without_destructors(code: u8) -> ! {
+    static CODE: AtomicU8 = AtomicU8::new(0);
+    extern "C" fn exit_immediately() {
+        unsafe { libc::_exit(CODE.load(Ordering::Relaxed).into()) }
+    }
+    CODE.store(code, Ordering::Relaxed);
+    // The last handler runs first. Unlike `flush`, `exit` does not wait for a thread that is blocked in a write.
+    unsafe { libc::atexit(exit_immediately) };
+    std::process::exit(code.into())
 }

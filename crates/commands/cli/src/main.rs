@@ -16,7 +16,6 @@ mod submitter;
 mod verification_state;
 
 use std::io::{IsTerminal, Write};
-use std::process::ExitCode;
 
 use clap::{CommandFactory, FromArgMatches, Parser};
 use silverbrook_api::build;
@@ -52,7 +51,12 @@ enum LogFormat {
     Json,
 }
 
-fn main() -> ExitCode {
+fn main() {
+    process::exit_without_destructors(run_command_line())
+}
+
+/// Returns the exit code.
+fn run_command_line() -> u8 {
     build::set_commit(option_env!("SILVERBROOK_COMMIT"));
     let version: &str = build::format_version(build::VERSION, build::get_commit()).leak();
     let matches = CommandLine::command().version(version).get_matches();
@@ -67,7 +71,7 @@ fn main() -> ExitCode {
         tracing::error!(backtrace = %std::backtrace::Backtrace::capture(), "{panic}");
     }));
     let run = std::panic::AssertUnwindSafe(|| run_command(command, log_format, queue.clone()));
-    let exit_code = std::panic::catch_unwind(run).unwrap_or(ExitCode::FAILURE);
+    let exit_code = std::panic::catch_unwind(run).unwrap_or(1);
     queue.wait_until_written();
     exit_code
 }
@@ -76,7 +80,7 @@ fn run_command(
     command: commands::Command,
     log_format: LogFormat,
     log: impl for<'a> MakeWriter<'a> + Clone + Send + Sync + 'static,
-) -> ExitCode {
+) -> u8 {
     let filter = std::env::var("RUST_LOG").ok().filter(|text| !text.is_empty());
     let filter = EnvFilter::new(filter.as_deref().unwrap_or(DEFAULT_LOG_FILTER));
     let logger = tracing_subscriber::fmt().with_env_filter(filter);
@@ -88,7 +92,7 @@ fn run_command(
         LogFormat::Json => logger.json().init(),
     }
     match command.run() {
-        Ok(()) => ExitCode::SUCCESS,
+        Ok(()) => 0,
         Err(error) => {
             // Standard error may be a file on the full disk that caused the error.
             _ = log.make_writer().write_all(format!("error: {error:#}\n").as_bytes());
