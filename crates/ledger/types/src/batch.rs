@@ -78,6 +78,8 @@ pub enum BatchError {
     Duplicate(RequestKey),
     #[error("the verdicts of the grant rules are out of order, or not those that the rules give")]
     Verdicts,
+    #[error("batch has a row guard but no salt, so the lane `rows` would omit that request")]
+    UnsaltedRowGuard,
     #[error(transparent)]
     Rules(#[from] RulesError),
     #[error(transparent)]
@@ -206,6 +208,12 @@ impl Batch {
         }
         self.requests.iter().try_for_each(|signed| signed.request.check_form(members))?;
         members.get_rules()?.check_active(self.fields.get_rules_version())?;
+        if members.salts_batches()
+            && self.get_salt().is_none()
+            && self.requests.iter().any(|signed| signed.request.has_row_guard())
+        {
+            return Err(BatchError::UnsaltedRowGuard);
+        }
         self.check_verdict_form(members.member_count())
     }
 

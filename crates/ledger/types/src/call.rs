@@ -277,6 +277,10 @@ impl Request {
         self.iterate_keys().next().map(|key| (key.member, key.lane))
     }
 
+    pub(crate) fn has_row_guard(&self) -> bool {
+        self.iterate_keys().any(|key| key.is_row_guard)
+    }
+
     /// The text reference of the operation at `index`.
     pub fn get_text_reference(&self, index: usize) -> Option<&TextReference> {
         let references = &self.extension.as_ref()?.references;

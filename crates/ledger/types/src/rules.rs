@@ -18,7 +18,8 @@ pub struct Rules {
     pub binds_timeline: bool,
     /// Whether a request's id must name its expiry.
     pub binds_request_id: bool,
-    /// Whether a leader adds a [`BatchSalt`](crate::BatchSalt).
+    /// Whether a leader adds a [`BatchSalt`](crate::BatchSalt), and the lane `rows` holds the requests with
+    /// row guards.
     pub salts_batches: bool,
     /// The number of rounds by which a validator's votes may run ahead of the certificates (rule S8).
     pub pipeline_depth: u64,

@@ -11,8 +11,8 @@ use silverbrook_client::{
 };
 use silverbrook_types::limits::MAX_PAGE_ENTRIES;
 use silverbrook_types::{
-    AccountId, Call, FeedTransfer, Height, KeyedRequest, Lane, LaneLink, LaneStart, MemberIndex,
-    Outcome, RequestId, RequestKey, SignedRequest, Transfer,
+    AccountId, Call, Epoch, FeedTransfer, Height, KeyedRequest, Lane, LaneLink, LaneStart,
+    MemberIndex, Outcome, RequestId, RequestKey, SignedRequest, Transfer,
 };
 
 use crate::{AccountRead, Ledger, LedgerTime, Page};
@@ -105,6 +105,14 @@ impl Ledger for ClientLedger {
     fn get_epoch(&self) -> EpochId {
         let epochs = self.client.epochs();
         EpochId::find(epochs, epochs.get_latest().epoch()).expect("the latest epoch is known")
+    }
+
+    fn find_rules_1_end(&self) -> Option<Height> {
+        let epochs = self.client.epochs();
+        let numbers = (0..=epochs.get_latest().epoch().0).rev();
+        let states = numbers.map_while(|number| epochs.get_epoch(Epoch(number)).ok());
+        let first = states.take_while(|state| state.members.salts_batches()).last()?;
+        Some(first.committee.start_header().height)
     }
 
     async fn find_fork_height(

@@ -8,7 +8,7 @@ use silverbrook_api::{PaymentMatches, PaymentSearch};
 use silverbrook_client::{ClientError, EpochId};
 use silverbrook_types::{
     Account, AccountId, Call, FeedTransfer, Height, KeyedRequest, Lane, LaneLink, MemberIndex,
-    ROW_GUARD_ANNOTATION, RequestId, SignedRequest,
+    RequestId, SignedRequest,
 };
 
 use crate::guard::CheckedCall;
@@ -39,12 +39,12 @@ pub struct AccountRead {
     pub locked_ids: HashSet<AccountId>,
 }
 
-/// A page of the lane `rows`, with the checked payments of the lane `keys` in its heights.
+/// A page of the lane `rows`, with the checked payments that only the lane `keys` has in its heights.
 pub(crate) struct CheckedPage {
     /// Its links are those of both lanes, by height.
     pub rows: Page<KeyedRequest>,
     pub keys_gap: Option<LedgerTime>,
-    /// Whether either lane has any link in these heights.
+    /// Whether any link was read.
     pub has_links: bool,
 }
 
@@ -62,13 +62,13 @@ pub(crate) async fn read_checked_requests(
 ) -> Result<CheckedPage, ClientError> {
     let mut rows = ledger.read_lane(after, wait).await?;
     let (mut keys_gap, mut has_links) = (None, !rows.links.is_empty());
-    while after < rows.end.height {
+    let last = ledger.find_rules_1_end().map_or(rows.end.height, |end| end.min(rows.end.height));
+    while after < last {
         let page = ledger.read_keys(after, Duration::ZERO).await?;
-        for mut link in page.links.into_iter().filter(|link| link.height <= rows.end.height) {
+        for mut link in page.links.into_iter().filter(|link| link.height <= last) {
             has_links = true;
             link.entries.retain(|request| {
-                request.calls.iter().any(|call| call.annotation == ROW_GUARD_ANNOTATION)
-                    || CheckedCall::decode_all(request).next().is_some()
+                request.has_row_guard() || CheckedCall::decode_all(request).next().is_some()
             });
             rows.links.extend((!link.entries.is_empty()).then_some(link));
         }
@@ -106,6 +106,10 @@ pub trait Ledger {
 
     /// The latest epoch that this host knows.
     fn get_epoch(&self) -> EpochId;
+
+    /// The height above which the lane `rows` has every checked payment. `None` if the latest epoch that this
+    /// host knows has rules version 1.
+    fn find_rules_1_end(&self) -> Option<Height>;
 
     /// The height above which a restart may have discarded what was read through the epoch `stored`.
     async fn find_fork_height(

@@ -265,15 +265,15 @@ pub(crate) async fn is_key_used(
     Ok(false)
 }
 
-/// Waits up to [`POLL_WAIT`] for a link of `lane`.
+/// Waits up to [`POLL_WAIT`] for a link that may hold a request of `lane`.
 async fn read_next_page(
     ledger: &impl Ledger,
     lane: Lane,
     checked: LedgerTime,
 ) -> Result<CheckedPage, ClientError> {
-    if lane == Lane::Keys {
-        ledger.read_keys(checked.height, POLL_WAIT).await?;
+    let mut wait = POLL_WAIT;
+    if lane == Lane::Keys && ledger.find_rules_1_end().is_none() {
+        ledger.read_keys(checked.height, std::mem::take(&mut wait)).await?;
     }
-    let wait = if lane == Lane::Rows { POLL_WAIT } else { Duration::ZERO };
     read_checked_requests(ledger, checked.height, wait).await
 }

@@ -233,7 +233,12 @@ async fn wait_for_link(
             () = tokio::time::sleep_until(refresh_at), if has_advanced => return,
         };
         let Ok(FinalizedEvent::Batch { batch: finalized, .. }) = event else { return };
-        if finalized.batch.requests.iter().any(|signed| signed.request.get_key_lane() == Some(lane))
+        let batch = &finalized.batch;
+        if batch
+            .requests
+            .iter()
+            .flat_map(|it| batch.iterate_lanes(&it.request))
+            .any(|it| it == lane)
         {
             return;
         }

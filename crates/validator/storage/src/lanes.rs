@@ -298,7 +298,9 @@ pub(crate) fn collect_lane(
 ) -> Vec<KeyedRequest> {
     let outcomes = finalized.derive_outcomes();
     let requests = finalized.batch.iterate_executed(&outcomes);
-    let own = requests.filter(|executed| executed.request.get_key_lane() == Some((member, lane)));
+    let own = requests.filter(|executed| {
+        finalized.batch.iterate_lanes(executed.request).any(|it| it == (member, lane))
+    });
     own.filter_map(|executed| Some(executed.collect_keyed_calls()?.1)).collect()
 }
 

@@ -126,13 +126,18 @@ fn status_names_each_wrong_clock() {
 #[test]
 fn command_keeps_its_output_and_exit_code_if_a_library_destructor_would_abort() {
     let workspace = Workspace::new();
-    let source = "#include <stdlib.h>\n__attribute__((destructor)) void abort_at_exit(void) { abort(); }";
+    let source =
+        "#include <stdlib.h>\n__attribute__((destructor)) void abort_at_exit(void) { abort(); }";
     workspace.compile_preload_library("abort", source);
-    for (arguments, expected_code) in [("completions bash", 0), ("runs --profile missing.toml", 2)] {
+    for (arguments, expected_code) in [("completions bash", 0), ("runs --profile missing.toml", 2)]
+    {
         let expected = workspace.run_command(arguments);
         let output =
             workspace.build_command(arguments).env("LD_PRELOAD", "./abort.so").output().unwrap();
         assert_eq!(output.status.code(), Some(expected_code), "{arguments}: {}", output.status);
-        assert_eq!([output.stdout, output.stderr], [expected.stdout, expected.stderr].map(Vec::from));
+        assert_eq!(
+            [output.stdout, output.stderr],
+            [expected.stdout, expected.stderr].map(Vec::from)
+        );
     }
 }

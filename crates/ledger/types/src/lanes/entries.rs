@@ -6,8 +6,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
     AccountOwners, Batch, CallView, ContentDigest, ExecutedRequest, FinalizedBatch, Grant, GrantId,
-    KeyDigest, Lane, LaneError, MemberIndex, Operation, Outcome, Reference, RequestId, RequestKey,
-    TextReference, Transfer, Verdict,
+    KeyDigest, Lane, LaneError, MemberIndex, Operation, Outcome, ROW_GUARD_ANNOTATION, Reference,
+    Request, RequestId, RequestKey, TextReference, Transfer, Verdict,
 };
 
 /// Set in the encoded index of a [`FeedTransfer`] if a [`GrantEvent`] ends it.
@@ -119,18 +119,27 @@ impl FeedTransfer {
     }
 }
 
+impl KeyedRequest {
+    /// Such a request is of the lane `keys`, even if a link of the lane `rows` holds it.
+    pub fn has_row_guard(&self) -> bool {
+        self.calls
+            .iter()
+            .any(|call| call.outcomes.is_empty() && call.annotation == ROW_GUARD_ANNOTATION)
+    }
+}
+
 impl ExecutedRequest<'_> {
     /// `None` unless a call has a key.
     pub fn collect_keyed_calls(self) -> Option<(Lane, KeyedRequest)> {
-        iterate_keyed_requests(&[self]).next().map(|(_, lane, keyed)| (lane, keyed))
+        let lane = self.request.extension.as_ref()?.lane;
+        iterate_keyed_requests(&[self]).next().map(|(_, keyed)| (lane, keyed))
     }
 
     /// Takes one of `content_digests` for each call that has a key.
     fn build_keyed_request(
         self,
         content_digests: &mut impl Iterator<Item = ContentDigest>,
-    ) -> Option<(MemberIndex, Lane, KeyedRequest)> {
-        let lane = self.request.extension.as_ref()?.lane;
+    ) -> Option<KeyedRequest> {
         let calls = self.request.iterate_call_views().filter_map(|(range, call)| {
             Some(KeyedCall {
                 key: call.key?,
@@ -141,21 +150,37 @@ impl ExecutedRequest<'_> {
             })
         });
         let keyed = KeyedRequest { id: self.request.key.id, calls: calls.collect() };
-        (!keyed.calls.is_empty()).then_some((self.request.key.member, lane, keyed))
+        (!keyed.calls.is_empty()).then_some(keyed)
     }
 }
 
 /// The entry of each of `requests` that has a call with a key.
-pub(super) fn iterate_keyed_requests(
-    requests: &[ExecutedRequest],
-) -> impl Iterator<Item = (MemberIndex, Lane, KeyedRequest)> {
+pub(super) fn iterate_keyed_requests<'a>(
+    requests: &[ExecutedRequest<'a>],
+) -> impl Iterator<Item = (&'a Request, KeyedRequest)> {
     let calls = requests.iter().flat_map(|executed| executed.request.iterate_call_views());
     let keyed_calls = calls.map(|(_, call)| call).filter(|call| call.key.is_some());
     let mut digests = CallView::compute_content_digests(keyed_calls);
-    requests.iter().filter_map(move |executed| executed.build_keyed_request(&mut digests))
+    requests.iter().filter_map(move |executed| {
+        Some((executed.request, executed.build_keyed_request(&mut digests)?))
+    })
 }
 
 impl Batch {
+    /// The lanes whose links hold `request`, which is in this batch. Under rules version 2, the lane `rows` also
+    /// holds each request with a row guard, so its readers need not read the member's other keys.
+    pub fn iterate_lanes(
+        &self,
+        request: &Request,
+    ) -> impl Iterator<Item = (MemberIndex, Lane)> + use<> {
+        // `check_form` makes the salt show the rules of a batch with a row guard.
+        let is_in_rows = self.get_salt().is_some() && request.has_row_guard();
+        request
+            .get_key_lane()
+            .into_iter()
+            .chain(is_in_rows.then_some((request.key.member, Lane::Rows)))
+    }
+
     /// Calls `visit` with each entry of any feed, or only with those in the feed of `member`.
     /// `outcomes` come from [`Self::derive_outcomes`].
     pub fn visit_transfers(

@@ -104,8 +104,10 @@ impl LaneTable {
         let (mut links, outcomes) = (Vec::new(), &batch.derive_outcomes(outcomes));
         let has_keys = |executed: &ExecutedRequest| executed.request.get_key_lane().is_some();
         let requests: Vec<_> = batch.iterate_executed(outcomes).filter(has_keys).collect();
-        for (member, lane, keyed) in iterate_keyed_requests(&requests) {
-            append_encoding(get_link(&mut links, ChainIndex::from_lane(member, lane)), &keyed);
+        for (request, keyed) in iterate_keyed_requests(&requests) {
+            for (member, lane) in batch.iterate_lanes(request) {
+                append_encoding(get_link(&mut links, ChainIndex::from_lane(member, lane)), &keyed);
+            }
         }
         let mut encoding = Vec::new();
         batch.visit_transfers(outcomes, owners, None, |transfer| {

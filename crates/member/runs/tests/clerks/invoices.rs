@@ -402,6 +402,7 @@ fn each_planted_bug_is_caught() {
         (IgnoresFeedPruning, "paid twice"),
         (IgnoresRelease1, "paid twice"),
         (IgnoresRowGuards, "paid twice"),
+        (IgnoresRules1, "paid twice"),
         (OmitsGuardKeys, "paid twice"),
         (OmitsStripes, "paid twice"),
         (OverstatesCheckedHeight, "paid twice"),

@@ -49,6 +49,8 @@ struct LedgerState {
     feed: Vec<LaneLink<FeedTransfer>>,
     pruned_height: Height,
     first_lane_height: Height,
+    /// The last height of rules version 1, which may be in the future.
+    rules_1_end: Height,
     restart_height: Option<Height>,
     /// With the time of arrival.
     mempool: Vec<(Instant, Request)>,
@@ -84,6 +86,7 @@ impl MockLedger {
             feed: Vec::new(),
             pruned_height: Height(0),
             first_lane_height: Height(1),
+            rules_1_end: Height([0, 40, u64::MAX][(seed % 3) as usize]),
             restart_height: None,
             mempool: Vec::new(),
             has_own_validator: seed.is_multiple_of(2),
@@ -183,7 +186,8 @@ impl MockLedger {
     /// Makes the runs so far those of format 4, whose headers end before the digest of the file.
     pub fn upgrade_from_format_4(&self) {
         let mut state = self.state.borrow_mut();
-        for request in state.lane.iter_mut().flat_map(|link| &mut link.entries) {
+        let requests = state.lane.iter_mut().flat_map(|link| &mut link.entries);
+        for request in requests.filter(|request| !request.has_row_guard()) {
             let parts = request.calls.iter_mut().filter(|call| call.outcomes.is_empty());
             let mut parts = parts.map(|call| &mut call.annotation).collect_vec();
             let mut header = parts.iter().flat_map(|part| part.iter().copied()).collect_vec();
@@ -262,6 +266,14 @@ impl Ledger for MockLedger {
         borsh::from_slice(&encode(&(number, [0u8; 32]))).unwrap()
     }
 
+    fn find_rules_1_end(&self) -> Option<Height> {
+        let state = self.state.borrow();
+        if state.bug == Some(PlantedBug::IgnoresRules1) {
+            return Some(Height(0));
+        }
+        Some(state.rules_1_end).filter(|&end| end <= state.get_height())
+    }
+
     async fn find_fork_height(
         &self,
         stored: Option<EpochId>,
@@ -320,10 +332,9 @@ impl Ledger for MockLedger {
         let mut payments = Vec::new();
         let pruned = state.pruned_height;
         for link in state.feed.iter().filter(|link| link.height > search.after.max(pruned)) {
-            let entries = link
-                .entries
-                .iter()
-                .filter(|it| it.outcome.is_payment() && !rows.contains_key(&it.request.id));
+            let is_row = |id| rows.contains_key(id) && !keyed.contains_key(id);
+            let entries =
+                link.entries.iter().filter(|it| it.outcome.is_payment() && !is_row(&it.request.id));
             payments.extend(entries.map(|entry| PaymentMatch {
                 height: link.height,
                 timestamp_ms: link.timestamp_ms,
@@ -441,7 +452,10 @@ impl LedgerState {
             .collect();
         self.window.append_batch(BatchKeys { height, timestamp_ms, keys });
         self.window.finalize_height(height);
-        let (mut keyed, mut transfers) = (Vec::new(), Vec::new());
+        let (mut keyed, mut transfers, mut batch) = (Vec::new(), Vec::new(), Batch::default());
+        if height > self.rules_1_end {
+            batch.fields.insert(BatchField::Salt(BatchSalt::default()));
+        }
         for request in &requests {
             let operations = request.iterate_operations().collect_vec();
             let outcomes = compute_outcomes(&self.accounts, &operations).unwrap();
@@ -452,7 +466,9 @@ impl LedgerState {
                 first_index: transfers.len() as u32,
                 outcomes: &outcomes,
             };
-            keyed.extend(executed.collect_keyed_calls());
+            if let Some((_, entry)) = executed.collect_keyed_calls() {
+                keyed.extend(batch.iterate_lanes(request).map(|(_, lane)| (lane, entry.clone())));
+            }
             for (offset, (operation, &outcome)) in
                 request.operations.iter().zip(&outcomes).enumerate()
             {

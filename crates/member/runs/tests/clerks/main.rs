@@ -27,6 +27,8 @@ enum PlantedBug {
     /// The heights of release 1 count as having no payments.
     IgnoresRelease1,
     IgnoresRowGuards,
+    /// The lane `rows` counts as having the commands and gateway files of every height.
+    IgnoresRules1,
     OmitsGuardKeys,
     OmitsStripes,
     OverstatesCheckedHeight,

@@ -79,7 +79,7 @@ pub(super) fn compute_entries(
     let outcomes = finalized.derive_outcomes();
     for executed in finalized.batch.iterate_executed(&outcomes) {
         request_keys.push(compute_request_key(executed.request.key));
-        if let Some((member, lane)) = executed.request.get_key_lane() {
+        for (member, lane) in finalized.batch.iterate_lanes(executed.request) {
             chain_keys.push(get_chain_key(ChainIndex::from_lane(member, lane)));
         }
         let row_outcomes = &finalized.outcomes[executed.first_index as usize..];

@@ -212,7 +212,7 @@ impl Matches {
     }
 }
 
-/// Calls `visit` with each term of each payment in `heights` that `member` made outside the lane of rows.
+/// Calls `visit` with each term of each payment in `heights` that `member` made outside a run.
 fn visit_payments(
     member: MemberIndex,
     links: &Links,
@@ -223,13 +223,15 @@ fn visit_payments(
     for link in links.feed.iter().filter(|link| heights.contains(&link.height.0)) {
         for transfer in &link.entries {
             let request = (link.height, transfer.request.id);
+            // A request with a row guard is in both lanes, and may hold the calls of programs.
+            let has_key = keyed.contains(&request);
             if transfer.request.member != member
                 || !transfer.outcome.is_payment()
-                || rows.contains(&request)
+                || !has_key && rows.contains(&request)
             {
                 continue;
             }
-            let (has_key, reference) = (keyed.contains(&request), transfer.get_reference());
+            let reference = transfer.get_reference();
             let (to, amount) = (transfer.transfer.to, transfer.transfer.amount);
             let (height, timestamp_ms, transfer) =
                 (link.height, link.timestamp_ms, transfer.clone());

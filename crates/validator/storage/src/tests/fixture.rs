@@ -45,12 +45,17 @@ impl Ledger {
         max_request_operations: usize,
         interval_ms: u64,
     ) -> Self {
-        Self::generate_batches(height_count, max_request_operations, interval_ms, false)
+        Self::generate_batches(height_count, max_request_operations, interval_ms, false, false)
     }
 
     /// Only an account's owner debits it, so the owner's feed has each of its payments.
     pub fn generate_with_owner_check(height_count: u64, max_request_operations: usize) -> Self {
-        Self::generate_batches(height_count, max_request_operations, BATCH_INTERVAL_MS, true)
+        Self::generate_batches(height_count, max_request_operations, BATCH_INTERVAL_MS, true, false)
+    }
+
+    /// At each even height, the keyed request of member 0 has a row guard. Every third batch has a salt.
+    pub fn generate_with_row_guards(height_count: u64, max_request_operations: usize) -> Self {
+        Self::generate_batches(height_count, max_request_operations, BATCH_INTERVAL_MS, false, true)
     }
 
     fn generate_batches(
@@ -58,6 +63,7 @@ impl Ledger {
         max_request_operations: usize,
         interval_ms: u64,
         checks_owner: bool,
+        has_row_guards: bool,
     ) -> Self {
         let keys = ValidatorKeys::from_seed(&[1; 32]);
         let epochs = EpochHistory::new(create_genesis(&keys)).unwrap();
@@ -82,10 +88,22 @@ impl Ledger {
                 outcomes.extend(request_outcomes);
                 let key = get_request_key(member, height);
                 let expiry_ms = timestamp_ms + u64::from(member) * limits::MAX_EXPIRY_MS / 2;
-                let request = add_calls(Request::new(key, expiry_ms, operations), height);
+                let mut request = add_calls(Request::new(key, expiry_ms, operations), height);
+                if let Some(extension) = &mut request.extension
+                    && has_row_guards
+                    && member == 0
+                    && height % 2 == 0
+                {
+                    let (key, annotation) =
+                        (Some(KeyDigest([9; 16])), ROW_GUARD_ANNOTATION.to_vec());
+                    extension.calls.push(CallHeader { operation_count: 0, key, annotation });
+                }
                 batch
                     .requests
                     .push(SignedRequest { request, signature: Ed25519Signature([7; 64]) });
+            }
+            if has_row_guards && height > FIRST_LANE_HEIGHT && height % 3 == 0 {
+                batch.add_salt();
             }
             let genesis_root = ledger.epochs.genesis_root();
             let proved = ProvedBatch {

@@ -188,6 +188,23 @@ fn search_omits_rows_and_serves_only_the_own_member() {
 }
 
 #[test]
+fn request_with_a_row_guard_is_in_both_lanes_of_a_salted_batch_and_is_still_searched() {
+    let ledger = Ledger::generate_with_row_guards(60, 6);
+    for validator in [Validator::new(&ledger, 1..61, 1), create_pruned_validator(&ledger, 61)] {
+        validator.storage.start_own_log(MEMBER).unwrap();
+        finish_maintenance(&validator.storage);
+        let read_lane = |lane| read_chain(&ledger, &validator.storage, (0, Some(lane)), (0, 0));
+        let key_heights = (FIRST_LANE_HEIGHT..=60).filter(|height| height % 7 != 0);
+        assert_eq!(read_lane(Lane::Keys).unwrap(), key_heights.clone().collect_vec());
+        assert_eq!(
+            read_lane(Lane::Rows).unwrap(),
+            key_heights.filter(|height| height % 6 == 0).collect_vec()
+        );
+        check_search(&ledger, &validator.storage, MEMBER);
+    }
+}
+
+#[test]
 fn directory_without_a_known_member_is_not_pruned() {
     let ledger = Ledger::generate(60, 3);
     let validator = Validator::new(&ledger, 1..61, 55);

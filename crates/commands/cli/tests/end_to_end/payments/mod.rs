@@ -14,6 +14,7 @@ use silverbrook_types::SignedRequest;
 use silverbrook_types::limits::KEY_WINDOW_MS;
 
 use self::proxy::write_proxy_profile;
+use crate::epochs::apply_change;
 use crate::harness::{Devnet, Workspace, lock_machine, wait_until};
 
 const INVOICE: &str = "from,to,amount,reference\n0,1,650,INV-18\n";
@@ -34,6 +35,49 @@ fn get_payee_balance(workspace: &Workspace) -> Value {
 /// Makes the ledger certify the present time.
 fn advance_ledger(workspace: &Workspace) {
     workspace.expect_json(0, "transfer --cluster net --from 2 --to 3 --amount 1");
+}
+
+#[test]
+fn new_host_finds_a_keyed_transfer_and_pays_without_reading_the_lane_keys() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let devnet = start_devnet(&workspace);
+    workspace.expect_json(0, "transfer --cluster net --from 0 --to 1 --amount 650 --key first");
+    let read_counts =
+        Arc::new(["lanes/keys", "lanes/rows"].map(|path| (path, AtomicUsize::new(0))));
+    let counts = read_counts.clone();
+    write_proxy_profile(&workspace, &devnet, 4, move |chunk| {
+        for (path, count) in &*counts {
+            count
+                .fetch_add(String::from_utf8_lossy(chunk).matches(path).count(), Ordering::Relaxed);
+        }
+        true
+    });
+    let submit = "submit --profile proxy.toml --transfers rows.csv";
+    workspace.expect_error(2, submit, "nothing was paid now");
+    workspace.write_file("rows.csv", "from,to,amount,reference\n0,1,7,INV-19\n0,1,8,INV-20\n");
+    workspace.expect_json(0, submit);
+    workspace.expect_json(0, &format!("{TRANSFER} --reference INV-21"));
+    assert_eq!(get_payee_balance(&workspace), "1315");
+    assert_eq!(
+        read_counts.each_ref().map(|(_, count)| count.load(Ordering::Relaxed) > 0),
+        [false, true]
+    );
+}
+
+#[test]
+fn new_host_finds_the_commands_on_both_sides_of_the_seal_of_rules_2() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let devnet = workspace.start_devnet("--accounts 8 --rules-version 1");
+    let transfer = "transfer --cluster net --from 0 --to 1 --amount";
+    workspace.expect_json(0, &format!("{transfer} 5 --key before"));
+    apply_change(&workspace, "--rules-version 2");
+    workspace.expect_json(0, &format!("{transfer} 6 --key after"));
+    write_proxy_profile(&workspace, &devnet, 0, |_| true);
+    for (amount, expected_code) in [(5, 2), (6, 2), (7, 0)] {
+        workspace.write_file("rows.csv", format!("from,to,amount\n0,1,{amount}\n"));
+        let output = workspace.run_command("submit --profile proxy.toml --transfers rows.csv");
+        assert_eq!(output.code, expected_code, "{amount}: {}", output.stderr);
+    }
 }
 
 #[test]

@@ -131,6 +131,28 @@ fn salt_needs_rules_2_and_room_for_its_rows() {
 }
 
 #[test]
+fn row_guard_needs_a_salt_under_rules_2_and_is_then_in_both_lanes() {
+    let mut chain = TestChain::with_rules(1, Digest::default()).unwrap();
+    let mut signed = sign_request(&chain.epochs, false);
+    let (key, operations) = (signed.request.key, signed.request.operations);
+    let calls =
+        [Call { operations, ..Call::default() }, Call::create_row_guard(KeyDigest([1; 16]))];
+    signed.request = Request::from_calls(key, 9, Lane::Keys, Height(0), Salt::default(), calls);
+    let mut batch = Batch::new(vec![signed]);
+    let list_lanes = |batch: &Batch| {
+        Vec::from_iter(batch.iterate_lanes(&batch.requests[0].request).map(|it| it.1))
+    };
+    assert_eq!(batch.check_form(&chain.epochs.get_latest().members), Ok(()));
+    assert_eq!(list_lanes(&batch), [Lane::Keys]);
+    chain.seal_change(chain.approve_change(Authority::Quorum, vec![ACTIVATION], 0..3));
+    let members = &chain.epochs.get_latest().members;
+    assert_eq!(batch.check_form(members), Err(BatchError::UnsaltedRowGuard));
+    batch.add_salt();
+    assert_eq!(batch.check_form(members), Ok(()));
+    assert_eq!(list_lanes(&batch), [Lane::Keys, Lane::Rows]);
+}
+
+#[test]
 fn rules_2_needs_circuit_2_and_an_unknown_version_is_named() {
     let error = RulesError::Circuit(2);
     assert_eq!(TestChain::with_rules(2, CIRCUIT_1_PARAMETERS).err(), Some(error.into()));
