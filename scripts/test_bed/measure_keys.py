@@ -3,6 +3,8 @@
 
 measure_keys.py fill DIRECTORY COUNT     pays COUNT keys, and prints the validators' memory after each quarter
 measure_keys.py recover DIRECTORY COUNT  times a gateway's rebuild of those keys, and then failovers
+measure_keys.py post DIRECTORY COUNT     posts at least COUNT calls to a gateway, and then does as `submit`
+measure_keys.py submit DIRECTORY COUNT   times a new host's first file, of COUNT rows
 
 Further arguments go to `devnet`. Build first: cargo build --release --workspace --bins --example submit_keys
 """
@@ -11,12 +13,14 @@ from __future__ import annotations
 
 import http.client
 import json
+import os
 import random
 import subprocess
 import sys
 import tempfile
 import time
 import uuid
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from pathlib import Path
@@ -24,6 +28,7 @@ from pathlib import Path
 BUILD = Path(__file__).parents[2] / "target/release"
 CALLER_COUNT = 200
 FAILOVER_COUNT = 5
+POST_RATE = 24_000
 
 mode, directory, key_count = sys.argv[1], Path(sys.argv[2]), int(sys.argv[3])
 cleanup = ExitStack()
@@ -144,8 +149,42 @@ def time_recovery() -> None:
     )
 
 
+def post_calls() -> None:
+    """`bench` posts 7 in 8 of member 0's transfers."""
+    duration = key_count * 8 // 7 // POST_RATE + 2
+    load = f"--gateway 0 --dominant-share 1 --rate {POST_RATE} --duration {duration}"
+    subprocess.check_call([BUILD / "silverbrook", "bench", "--cluster", directory, *load.split()])
+    time_first_file(2)
+
+
+def time_first_file(row_count: int = key_count) -> None:
+    host = Path(cleanup.enter_context(tempfile.TemporaryDirectory(dir=directory)))
+    manifest = json.loads((directory / "cluster.json").read_text())
+    (host / "profile.toml").write_text(
+        f"genesis_root = '{manifest['genesis_root']}'\ngenesis_file = '../genesis.json'\n"
+        "transfer_key_file = '../validator-0/transfer.key'\npreferred_validator = 0\n"
+        f"validator_urls = {[entry['api_url'] for entry in manifest['validators']]}\n"
+    )
+    rows = (f"0,1,54321,Invoice {uuid.uuid4()},{uuid.uuid4()}\n" for _ in range(row_count))
+    (host / "rows.csv").write_text("from,to,amount,reference,id\n" + "".join(rows))
+    start = time.monotonic()
+    arguments = ["submit", "--profile=profile.toml", "--transfers=rows.csv"]
+    process = subprocess.Popen([BUILD / "silverbrook", *arguments], cwd=host)
+    os.waitid(os.P_PID, process.pid, os.WEXITED | os.WNOWAIT)
+    seconds, counters = time.monotonic() - start, Path(f"/proc/{process.pid}/io").read_text()
+    assert process.wait() == 0
+    written_mib = int(counters.split("wchar:")[1].split()[0]) / 2**20
+    print(f"first submit: {seconds:.2f} s, {written_mib:.2f} MiB written")
+
+
 with cleanup:
     start_command(
         "devnet", "--dir", directory, "--validators", "4", "--accounts", "8", *sys.argv[4:]
     )
-    {"fill": fill_ledger, "recover": time_recovery}[mode]()
+    modes: dict[str, Callable[[], None]] = {
+        "fill": fill_ledger,
+        "recover": time_recovery,
+        "post": post_calls,
+        "submit": time_first_file,
+    }
+    modes[mode]()
