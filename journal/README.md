@@ -97,6 +97,7 @@ time. The current rules and figures are in [docs/](../docs), and [bugs/](bugs/RE
 - [The gateway](gateway.md)
 - [When a gateway may refuse a key](final-refusals.md)
 - [Exact identity, and one payment lock](exact-identity.md)
+- [Checked payments in one lane](checked-payment-links.md)
 - [Reconciliation](reconciliation.md)
 - [A deadline for each call](deadlines.md)
 - [Named runs instead of guessed identity](runs.md)

@@ -75,4 +75,4 @@ The property test now also prunes, starts from release 1, and follows the printe
 
 The index held every payment of the member. It now holds the checked ones, and a check asks the member's validator for the others. After 954,500 gateway transfers in 1,909 calls,
 a first `submit` of two rows took 0.21, 1.53 and 1.62 s, of which 0.06 s were its own CPU time, and wrote at most 0.45 MiB (4 validators on 4 cores of a busy machine, development profile).
-The earlier figure was 62 s and 754 MiB, after 4.4 million transfers. A first command still reads the lane `keys`, so many small calls cost more than these few large ones.
+The earlier figure was 62 s and 754 MiB, after 4.4 million transfers. Many small calls cost more than these few large ones, until [the lane `rows` held every checked payment](checked-payment-links.md).
