@@ -110,6 +110,7 @@ Each entry has one bug: its trigger, its cause and the fix. An entry describes t
 - [A key replacement in a restart left the member's pending rotation valid](epochs6-restart-key-keeps-pending-rotation.md)
 - [The fault test reported a false violation of P7](fault-test-omits-salt.md)
 - [Faulty validators could misuse collectors and spared relays](faulty-collectors-and-relays.md)
+- [A mirror named a payer for a debit without a grant](mirror-names-payer-without-grant.md)
 - [Each page of a feed downloaded its whole batch again](feed-pages-reread-batch.md)
 - [`transfer --key` skipped its check after an expired attempt](files-expired-key-skips-check.md)
 - [A command marked its result as reported before it ended](files-interrupted-after-result.md)

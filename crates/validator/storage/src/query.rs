@@ -45,8 +45,10 @@ pub struct TransferRecord {
     /// The text reference, or else that of `transfer`.
     pub reference: Reference,
     pub outcome: Outcome,
-    /// Present if the signer debits another member's account.
+    /// The grant that the signer named, which may not exist.
     pub grant_id: Option<GrantId>,
+    /// The owner of that grant, if it permitted the transfer.
+    pub payer: Option<MemberIndex>,
 }
 
 /// An account's balance after the batch at `height`.
@@ -373,7 +375,7 @@ impl TransferRecord {
             status: self.outcome.as_str().into(),
             transfer: api::TransferFields::new(self.transfer, &self.reference),
             grant_id: self.grant_id,
-            payer: self.grant_id.map(GrantId::get_owner),
+            payer: self.payer,
         }
     }
 }
@@ -418,6 +420,7 @@ fn convert_link(
         reference: entry.get_reference(),
         outcome: entry.outcome,
         grant_id: entry.grant.map(GrantEvent::get_grant_id),
+        payer: entry.get_payer().filter(|&payer| payer != entry.request.member),
     });
     records.collect()
 }
@@ -459,14 +462,18 @@ fn select_transfers(
         let operations = request.operations.iter().zip(outcomes).enumerate();
         operations.filter_map(move |(offset, (operation, &outcome))| {
             let transfer = operation.get_debit().copied().filter(is_selected)?;
+            let (index, grant_id) = (first_index + offset as u32, operation.get_grant_id());
+            let get_denial = || finalized.batch.get_grant_decisions()?.get_verdict(index);
+            let owner = grant_id.filter(|_| get_denial().is_none()).map(GrantId::get_owner);
             Some(TransferRecord {
-                position: Cursor { height, index: first_index + offset as u32 },
+                position: Cursor { height, index },
                 timestamp_ms,
                 request: request.key,
                 transfer,
                 reference: Reference::new(transfer.reference, request.get_text_reference(offset)),
                 outcome,
-                grant_id: operation.get_grant_id(),
+                grant_id,
+                payer: owner.filter(|&owner| owner != request.key.member),
             })
         })
     });

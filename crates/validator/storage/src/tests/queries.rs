@@ -4,7 +4,8 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use silverbrook_api::Cursor;
 use silverbrook_types::{
-    AccountId, FeedTransfer, Height, MemberIndex, Outcome, RequestId, RequestKey,
+    AccountId, Batch, Denial, FeedTransfer, FinalizedBatch, GrantDecisions, GrantId, Height,
+    MemberIndex, Operation, Outcome, RequestId, RequestKey, RowOutcome, Verdict,
 };
 use tempfile::TempDir;
 
@@ -93,7 +94,16 @@ fn convert_entry(entry: &FeedEntry) -> TransferRecord {
     assert_eq!(payee, (outcome == Outcome::Applied).then(|| get_owner(transfer.to)));
     let (position, timestamp_ms) = (Cursor { height: entry.height, index }, entry.timestamp_ms);
     let reference = entry.transfer.get_reference();
-    TransferRecord { position, timestamp_ms, request, transfer, reference, outcome, grant_id: None }
+    TransferRecord {
+        position,
+        timestamp_ms,
+        request,
+        transfer,
+        reference,
+        outcome,
+        grant_id: None,
+        payer: None,
+    }
 }
 
 fn find_height(storage: &Storage, key: RequestKey, since_ms: u64) -> Result<Option<u64>> {
@@ -334,4 +344,20 @@ fn merging_runs_of_many_pages_loses_no_entry() {
         let (key, since_ms) = (get_request_key(2, height), get_timestamp(&ledger, height));
         assert_eq!(find_height(&storage, key, since_ms).unwrap(), Some(height));
     }
+}
+
+#[test]
+fn listed_debit_names_a_payer_only_if_a_grant_permitted_it() {
+    let mut finalized = FinalizedBatch::clone(&Ledger::generate(1, 1).batches[0]);
+    let (owner, mut signed) = (MemberIndex(2), finalized.batch.requests[0].clone());
+    let grant_id = GrantId::compute(owner, Default::default(), 0);
+    // The first debit is denied, but its status is that of its group.
+    signed.request.operations = vec![Operation::from_debit(Default::default(), Some(grant_id)); 3];
+    let verdicts = [0, 1].map(|index| (index, Verdict::Denied(Denial::NoGrant))).to_vec();
+    let mut batch = Batch::new(vec![signed]);
+    batch.set_grant_decisions(Some(GrantDecisions { verdicts, ..Default::default() }));
+    finalized.batch = batch.into();
+    finalized.outcomes = vec![RowOutcome::LinkedFailed, RowOutcome::Invalid, RowOutcome::Applied];
+    let payers = list_transfers(&finalized).map(|record| record.describe_transfer().payer);
+    assert_eq!(Vec::from_iter(payers), [None, None, Some(owner)]);
 }
