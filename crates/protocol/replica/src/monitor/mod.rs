@@ -29,7 +29,7 @@ pub use self::catch_up_claims::CatchUpClaims;
 use self::link_check::LinkCheck;
 pub use self::link_check::{LinkAction, ProbeResults};
 use self::own_health::OwnHealth;
-use self::progress::{ProgressTracker, Waits};
+use self::progress::{Allowance, ProgressTracker, Waits};
 use self::request_clock::RequestClock;
 use self::trial::{Backoff, SlownessDetector};
 pub use self::tuning::ReplacementTuning;
@@ -197,7 +197,8 @@ impl LeaderMonitor {
 
     /// Rule L6. Followers would wait for their whole timeout, which a long outage has multiplied.
     pub fn is_disk_blocked(&self, deadlines: &Deadlines) -> bool {
-        self.health.get_write_wait_ms() > self.tuning.compute_timeouts(deadlines, 0, 0).write_ms
+        let timeouts = self.tuning.compute_timeouts(deadlines, Allowance::default(), 0);
+        self.health.get_write_wait_ms() > timeouts.write_ms
     }
 
     /// Rule L6. The leader calls this after [`Self::check_leader`].
@@ -251,9 +252,10 @@ impl LeaderMonitor {
             *wait_ms = now.since(repaired_ms).min(*wait_ms);
         }
         let deadlines = self.get_deadlines(settings);
-        let allowance_ms = self.progress.batches().front().map_or(0, |batch| batch.allowance_ms);
+        let lowest = self.progress.batches().front();
+        let allowance = lowest.map_or_else(Allowance::default, |batch| batch.allowance);
         let timeouts =
-            self.tuning.compute_timeouts(&deadlines, allowance_ms, observation.quorum_delay_ms);
+            self.tuning.compute_timeouts(&deadlines, allowance, observation.quorum_delay_ms);
         // A lossy link also makes the leader congested, which stops its other timers. A backlog or a
         // high load delays replies on a sound link too, and leaves no time for more probes.
         let pending_ms = self.progress.pending_since_ms().map_or(0, |since_ms| now.since(since_ms));

@@ -23,13 +23,20 @@ impl<T: PartialEq> StateTimer<T> {
     }
 }
 
+/// Rule L1. It follows from the batches' costs alone, so no prover's speed changes it.
+#[derive(Clone, Copy, Default)]
+pub struct Allowance {
+    pub own_ms: u64,
+    /// The largest of this batch and those that were unfinalized at its arrival, for which it waits.
+    pub backlog_ms: u64,
+}
+
 pub struct UnfinalizedBatch {
     pub height: Height,
     /// The arrival on the monotonic clock, and on the leader's.
     pub arrival_ms: u64,
     pub clock_ms: u64,
-    /// Rule L1. It follows from the batch's cost alone, so no prover's speed changes it.
-    pub allowance_ms: u64,
+    pub allowance: Allowance,
     /// The time in this term for which it has waited for votes, and not only for a proof.
     voting_ms: u64,
 }
@@ -96,11 +103,13 @@ impl ProgressTracker {
         allowance_ms: u64,
     ) {
         let arrival_ms = now.monotonic_ms;
+        let earlier_ms = self.batches.iter().map(|batch| batch.allowance.own_ms);
+        let backlog_ms = earlier_ms.fold(allowance_ms, u64::max);
         self.batches.push_back(UnfinalizedBatch {
             height,
             arrival_ms,
             clock_ms,
-            allowance_ms,
+            allowance: Allowance { own_ms: allowance_ms, backlog_ms },
             voting_ms: 0,
         });
     }
@@ -113,7 +122,7 @@ impl ProgressTracker {
     pub fn remove_finalized(&mut self, height: Height) -> u64 {
         let removed =
             std::iter::from_fn(|| self.batches.pop_front_if(|batch| batch.height <= height));
-        removed.map(|batch| batch.allowance_ms).sum()
+        removed.map(|batch| batch.allowance.own_ms).sum()
     }
 
     pub fn batches(&self) -> &VecDeque<UnfinalizedBatch> {

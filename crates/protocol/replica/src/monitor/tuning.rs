@@ -2,13 +2,15 @@
 
 use serde::Deserialize;
 
+use super::progress::Allowance;
+
 /// A field that ends in `_percent` and limits a time is a share of the leader timeout `T`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct ReplacementTuning {
     /// L2: the longest time without a message from a leader that has pending work, beyond a quarter of the load.
     pub silence_percent: u64,
-    /// L3: the time that a batch may wait for its finality, beyond the load.
+    /// L3: the time that a batch may wait for its finality, beyond the load or its backlog.
     pub finality_percent: u64,
     /// L3: the time that a proposal may wait for its QC once it is too old for a vote.
     pub stale_proposal_percent: u64,
@@ -25,7 +27,7 @@ pub struct ReplacementTuning {
     pub trial_memory_ms: u64,
     /// L1: a batch waits for the slowest voter of a quorum up to this many times.
     pub quorum_delay_factor: u64,
-    /// L1: the cost of a batch that adds a millisecond to its allowance, and the largest load.
+    /// L1: the cost of a batch that adds a millisecond to its allowance, and the largest load or backlog.
     pub cost_per_allowance_ms: u64,
     pub max_load_percent: u64,
     /// L1: `T` grows after each run of this many terms that finalize nothing.
@@ -96,12 +98,12 @@ pub struct Timeouts {
 }
 
 impl ReplacementTuning {
-    /// `allowance_ms` is that of the lowest unfinalized batch, and `response_delay_ms` that of the
+    /// `allowance` is that of the lowest unfinalized batch, and `response_delay_ms` that of the
     /// slowest validator of the fastest quorum.
     pub(super) fn compute_timeouts(
         &self,
         deadlines: &silverbrook_mempool::Deadlines,
-        allowance_ms: u64,
+        allowance: Allowance,
         response_delay_ms: u64,
     ) -> Timeouts {
         let timeout_ms = deadlines.timeout_ms;
@@ -111,11 +113,11 @@ impl ReplacementTuning {
         Timeouts {
             silence_ms: scale(self.silence_percent) + load_ms / 4,
             // A proof needs no vote, so a slow quorum is no excuse. Neither is another batch's size.
-            proof_ms: timeout_ms + (allowance_ms / 3).min(timeout_ms),
+            proof_ms: timeout_ms + (allowance.own_ms / 2).min(timeout_ms),
             certificate_ms: timeout_ms.max(quorum_ms) + load_ms,
             // A new leader has finalized no load when it cuts its backlog.
             finality_ms: scale(self.finality_percent).max(timeout_ms + quorum_ms)
-                + load_ms.max(allowance_ms.min(timeout_ms)),
+                + deadlines.load_ms.max(allowance.backlog_ms.min(scale(self.max_load_percent))),
             stale_proposal_ms: scale(self.stale_proposal_percent),
             late_votes_ms: scale(self.late_votes_percent).max(quorum_ms) + load_ms / 2,
             late_batch_ms: scale(self.late_batch_percent).max(quorum_ms) + load_ms,

@@ -103,7 +103,7 @@ fn l2_silence_counts_only_while_a_batch_is_unfinalized() {
 
 #[test]
 fn l3_proof_timeout_allows_for_bounded_cost_and_new_rounds_do_not_extend_it() {
-    for (cost, expected_ms) in [(0, 1020), (2500, 1180), (80_000, 2020)] {
+    for (cost, expected_ms) in [(0, 1020), (2500, 1270), (80_000, 2020)] {
         let mut fixture = Fixture::create_idle();
         fixture.observation.ordered_height = Height(1);
         fixture.monitor.append_batch(fixture.now, Height(1), cost);
@@ -314,7 +314,7 @@ fn l4_leader_cannot_raise_the_load_with_fewer_and_larger_batches() {
 #[test]
 fn l4_rare_large_batches_excuse_only_their_load() {
     let complaint = Fixture::create_idle()
-        .wait_for_complaint(|fixture| fixture.run_pipeline(500, 10_000, (1400, 1900)));
+        .wait_for_complaint(|fixture| fixture.run_pipeline(500, 10_000, (1900, 1900)));
     assert_eq!(complaint.map(|(_, reason)| reason), Some(SlowFinality));
 }
 
@@ -343,7 +343,7 @@ fn l4_complaint_lapses_soon_after_a_long_slow_period() {
 
 #[test]
 fn l3_batch_may_wait_for_earlier_ones_only_until_the_finality_timeout() {
-    for (cost, expected_ms) in [(0, 2260), (1000, 2460), (80_000, 3260)] {
+    for (cost, expected_ms) in [(0, 2260), (1000, 2460), (80_000, 4260)] {
         let (mut fixture, mut step) = (Fixture::create_idle(), 0);
         fixture.observation.ordered_height = Height(20);
         (1..=20).for_each(|height| fixture.monitor.append_batch(fixture.now, Height(height), cost));
@@ -355,6 +355,25 @@ fn l3_batch_may_wait_for_earlier_ones_only_until_the_finality_timeout() {
         });
         assert_eq!(complaint, Some((expected_ms, FinalityTimeout)));
     }
+}
+
+/// The leader has finalized no load yet, and the lowest batch is small. The quorum then signs a full
+/// batch every 400 ms, so the last one is 3.6 s old at its finality.
+#[test]
+fn l3_new_leader_that_drains_a_backlog_gets_no_complaint() {
+    let mut fixture = Fixture::create_idle();
+    fixture.enter_term();
+    let start_ms = fixture.now.monotonic_ms;
+    for height in 1..=9 {
+        let cost = if height % 2 == 0 { 16_000 } else { 100 };
+        fixture.monitor.append_batch(fixture.now, Height(height), cost);
+    }
+    (fixture.observation.ordered_height, fixture.observation.proved_height) = (Height(9), Height(9));
+    let complaint = fixture.wait_for_complaint(|fixture| {
+        fixture.certify_round();
+        fixture.observation.finalized_height = Height((fixture.now.since(start_ms) / 400).min(9));
+    });
+    assert_eq!(complaint, None);
 }
 
 #[test]
@@ -389,7 +408,7 @@ fn r3_leader_with_rare_batches_cannot_stop_the_clock_for_more_than_half_of_the_t
     let start_ms = fixture.read_clock_ms();
     for _ in 0..6 {
         let complaint =
-            fixture.wait_for_complaint(|fixture| fixture.run_pipeline(1000, 10_000, (1400, 2000)));
+            fixture.wait_for_complaint(|fixture| fixture.run_pipeline(1000, 10_000, (2000, 2000)));
         assert_eq!(complaint, None);
     }
     assert!((28_000..30_000).contains(&(fixture.read_clock_ms() - start_ms)));
