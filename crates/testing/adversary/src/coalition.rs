@@ -137,6 +137,8 @@ define_parameters! {
     staggered_request_count: [],
     /// A colluder that receives complaints against an honest leader never lets them lapse.
     retains_complaints: [],
+    /// Their statuses show only the finality certificates of heights that are a multiple of this.
+    shown_certificate_period: [],
 }
 
 impl Parameters {

@@ -120,7 +120,9 @@ impl LeaderState {
 
     pub fn record_certificate(&mut self, view: &View, height: Height, is_overdue: bool) {
         tracing::debug!(%height, "certified a height");
-        self.policy.record_finality(view.now, height, view.settings);
+        // Faulty collectors can show some certificates and withhold those of lower heights.
+        let contiguous_height = view.certificates.get_contiguous_height();
+        self.policy.record_finality(view.now, contiguous_height, view.settings);
         self.collectors.record_certified_height(view.now);
         self.collectors.record_certificate(view.now, VoteKind::Finality, is_overdue);
     }

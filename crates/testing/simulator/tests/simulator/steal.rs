@@ -78,3 +78,37 @@ fn third_that_claims_fast_checks_and_relays_nothing_delays_no_request_by_two_sec
         |_, report| report.term == 0 && report.get_longest_held_ms() <= 2000,
     );
 }
+
+/// The colluders fill one site, whose collectors form every certificate early with their private votes.
+/// They show only some, so the other heights need an honest voter that is too slow for the usual rate of batches.
+#[test]
+fn certificates_of_only_some_heights_do_not_make_the_leader_outrun_a_needed_voter() {
+    let strategy = "withholds_votes=1,withholds_answers=1,claimed_timeout_ms=60000,complains=1,\
+                    shown_certificate_period=2";
+    let options = CaseOptions {
+        steal: Some(0),
+        large_machines: Some(24),
+        library_clients: true,
+        requests: 100,
+        onset: (ONSET_MS / 1000) as u16,
+        duration: 14,
+        faulty_leaders: 0,
+        faulty_site: true,
+        collusion: strategy.parse().unwrap(),
+        ..CaseOptions::new(67)
+    };
+    let create_scenario = |seed| {
+        let mut scenario = Case::Attack(Kind::Colluding).create_scenario(&options, seed);
+        scenario.adversaries.iter_mut().for_each(|adversary| adversary.onset_ms = 0);
+        let is_small_and_honest = |&machine: &usize| {
+            scenario.small_machines.contains(&machine)
+                && scenario.adversaries.iter().all(|adversary| adversary.machine != machine)
+        };
+        let voter = scenario.list_leaders().into_iter().rfind(is_small_and_honest).unwrap();
+        scenario.steal_percents[voter] = 78;
+        scenario
+    };
+    check_seeds(4, create_scenario, |_, report| {
+        report.term == 0 && report.get_longest_held_ms() <= 4000
+    });
+}

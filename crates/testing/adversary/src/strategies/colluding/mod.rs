@@ -14,8 +14,8 @@ use silverbrook_consensus::{Certificates, ConsensusMessage};
 use silverbrook_replica::{CollectorPlan, Message, Output, Part, Profile};
 use silverbrook_types::limits::RETRY_INTERVAL_MS;
 use silverbrook_types::{
-    BatchProof, Complaint, Digest, Height, SignedRequest, Throttle, Time, Transition,
-    ValidatorIndex, Vote,
+    BatchProof, Complaint, Digest, FinalityCertificate, Height, SignedRequest, Throttle, Time,
+    Transition, ValidatorIndex, Vote,
 };
 
 use self::branch::BranchLeader;
@@ -45,6 +45,8 @@ pub struct Colluding {
     /// The last complaint that each peer sent to this validator.
     complaints: BTreeMap<ValidatorIndex, Vote<Complaint>>,
     old_certificates: Option<Certificates>,
+    /// The last finality certificate that `shown_certificate_period` has let a status show.
+    shown_finality: Option<FinalityCertificate>,
 }
 
 impl Colluding {
@@ -64,6 +66,7 @@ impl Colluding {
             frozen_unix_ms: None,
             complaints: BTreeMap::new(),
             old_certificates: None,
+            shown_finality: None,
             coalition,
             proof_count: 0,
             mismatched_height: Height(0),
@@ -209,6 +212,14 @@ impl Strategy for Colluding {
             if !std::mem::replace(&mut self.has_published_profile, true) {
                 to = attacker.context.committee.validators().collect();
             }
+        }
+        if let Message::Status { status, .. } = &mut message
+            && let Some(remainder) = (status.highest_finality.statement.height.0)
+                .checked_rem(parameters.shown_certificate_period)
+        {
+            self.shown_finality.take_if(|_| remainder == 0);
+            let shown = self.shown_finality.get_or_insert_with(|| status.highest_finality.clone());
+            status.highest_finality = shown.clone();
         }
         let is_leader_honest = self.is_leader_honest(attacker);
         if let Message::VoteSums(sums) = &mut message
