@@ -187,9 +187,8 @@ impl Replica {
                     false => (is_own || leader.has_collectors()).then(|| leader.list_audience()),
                 }
             }
-            None if is_large => self.vote_router.list_audience(),
             // Votes may still arrive after the end of a term.
-            None => is_own.then_some(Recipients::Peers),
+            None => self.vote_router.list_audience().or(is_own.then_some(Recipients::Peers)),
         };
         if let Some(audience) = audience {
             self.outbox.send(audience, Message::FinalityCertificate(certificate));
