@@ -59,7 +59,7 @@ pub enum ComplaintReason {
     TermEnded,
     /// L2: the leader has sent nothing, although it has pending work.
     Silent,
-    /// L3: a batch has no proof.
+    /// L3: a batch has no proof, or a proposed batch has not arrived.
     ProofTimeout,
     /// L3: pending work lacks a certificate, or is too old for a vote.
     FinalityTimeout,
@@ -80,6 +80,8 @@ pub struct Observation {
     pub has_leader_resigned: bool,
     /// Whether a proposal awaits its quorum certificate.
     pub has_proposal: bool,
+    /// Whether this validator lacks a batch that the proposal orders.
+    pub is_batch_missing: bool,
     /// The timestamp of the first batch that it adds.
     pub proposed_timestamp_ms: Option<u64>,
     /// The round of the highest quorum certificate, and the height that it orders.

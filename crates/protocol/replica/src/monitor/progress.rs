@@ -58,7 +58,7 @@ pub struct Waits {
     pub pending_ms: u64,
     /// For the oldest pending work, from the term's first proposal.
     pub finality_ms: u64,
-    /// For the proof of the lowest unfinalized batch.
+    /// For the proof of the lowest unfinalized batch, or for the next batch of a proposal.
     pub proof_ms: u64,
     /// For the term's first TC, and then for the next certificate that the oldest pending work needs.
     pub certificate_ms: u64,
@@ -76,7 +76,8 @@ pub struct ProgressTracker {
     inherited_round: Option<Round>,
     has_term_certificate: bool,
     pending_since_ms: Option<u64>,
-    /// By the height that it waits for, the certified round, and the steps taken.
+    /// By the height that each waits for, the certified round, and the steps taken.
+    batch_timer: StateTimer<Height>,
     proof_timer: StateTimer<Height>,
     proposal_timer: StateTimer<Round>,
     certificate_timer: StateTimer<Steps>,
@@ -158,6 +159,8 @@ impl ProgressTracker {
         self.proposal_timer.set_state(now, observation.has_proposal.then_some(certified_round));
         let unproved = self.batches.front().filter(|batch| batch.height > proved_height);
         self.proof_timer.set_state(now, unproved.map(|batch| batch.height));
+        let tip_height = self.batches.back().map_or(finalized_height, |batch| batch.height);
+        self.batch_timer.set_state(now, observation.is_batch_missing.then_some(tip_height.next()));
         let pending_times_ms = [
             self.batches.front().map(|batch| batch.arrival_ms),
             observation.waiting_since_ms,
@@ -200,7 +203,8 @@ impl ProgressTracker {
         Waits {
             pending_ms,
             finality_ms,
-            proof_ms: measure_wait(self.proof_timer.get_start_ms(), entry_ms),
+            proof_ms: measure_wait(self.proof_timer.get_start_ms(), entry_ms)
+                .max(measure_wait(self.batch_timer.get_start_ms(), entry_ms)),
             certificate_ms: measure_wait(self.certificate_timer.get_start_ms(), entry_ms)
                 .min(finality_ms),
             voting_ms: voting.map_or(0, |batch| batch.voting_ms),

@@ -124,6 +124,25 @@ fn l3_proof_timeout_allows_neither_for_other_batches_nor_for_a_slow_quorum() {
 }
 
 #[test]
+fn l3_slow_quorum_does_not_excuse_a_proposal_whose_next_batch_does_not_arrive() {
+    for (arrived_count, expected_ms) in [(0, 1020), (2, 2610)] {
+        let mut fixture = Fixture::create_idle();
+        let Fixture { observation, .. } = &mut fixture;
+        (observation.has_proposal, observation.is_batch_missing) = (true, true);
+        (observation.quorum_delay_ms, observation.proved_height) = (1000, Height(arrived_count));
+        let start_ms = fixture.now.monotonic_ms;
+        let complaint = fixture.wait_for_complaint(|fixture| {
+            fixture.receive_message();
+            let elapsed_ms = fixture.now.since(start_ms);
+            if elapsed_ms.is_multiple_of(800) && elapsed_ms / 800 <= arrived_count {
+                fixture.monitor.append_batch(fixture.now, Height(elapsed_ms / 800), 0);
+            }
+        });
+        assert_eq!(complaint, Some((expected_ms, ProofTimeout)));
+    }
+}
+
+#[test]
 fn l3_unfinalized_batches_extend_no_timeout_of_a_certificate() {
     let mut fixture = Fixture::create_idle();
     (1..=8).for_each(|height| fixture.monitor.append_batch(fixture.now, Height(height), 16_000));
@@ -368,7 +387,8 @@ fn l3_new_leader_that_drains_a_backlog_gets_no_complaint() {
         let cost = if height % 2 == 0 { 16_000 } else { 100 };
         fixture.monitor.append_batch(fixture.now, Height(height), cost);
     }
-    (fixture.observation.ordered_height, fixture.observation.proved_height) = (Height(9), Height(9));
+    (fixture.observation.ordered_height, fixture.observation.proved_height) =
+        (Height(9), Height(9));
     let complaint = fixture.wait_for_complaint(|fixture| {
         fixture.certify_round();
         fixture.observation.finalized_height = Height((fixture.now.since(start_ms) / 400).min(9));
