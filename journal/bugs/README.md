@@ -367,3 +367,4 @@ Each entry has one bug: its trigger, its cause and the fix. An entry describes t
 - [A validator without `/proc/meminfo` only voted](validator-unknown-memory-size.md)
 - [A validator gave up proving when it started again in its process](memory-limit-counts-retained-memory.md)
 - [A command could abort after its result](command-aborts-at-exit.md)
+- [A prover's warm-up mapped three quarters of the machine's memory](prefault-without-limit.md)

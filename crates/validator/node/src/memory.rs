@@ -58,7 +58,7 @@ pub(crate) fn release_idle_memory(idle_timeout: Duration) {
 }
 
 /// Maps `byte_count` bytes on the current thread pool, or fewer once `is_cancelled` returns true,
-/// and leaves them with the allocator.
+/// and leaves them with the allocator. Partly used chunks add at most as many again.
 pub(crate) fn prefault_memory(byte_count: usize, is_cancelled: impl Fn() -> bool + Sync) {
     // Concurrent allocations can each open a chunk.
     let allocation_lock = Mutex::new(());
@@ -78,7 +78,9 @@ pub(crate) fn prefault_memory(byte_count: usize, is_cancelled: impl Fn() -> bool
     // ends at the lowest of these addresses. One more block would open an unmapped chunk.
     let addresses = blocks.iter().map(|block| block.as_ptr().addr());
     let (lowest, highest) = (addresses.clone().min().unwrap_or(0), addresses.max().unwrap_or(0));
-    while !is_cancelled() {
+    // Where addresses descend, as with another allocator, only this limit ends the loop.
+    let max_block_count = blocks.len() * (1 + WHOLE_CHUNK_BYTES / SMALL_BLOCK_BYTES);
+    while blocks.len() < max_block_count && !is_cancelled() {
         let block = map_block(SMALL_BLOCK_BYTES);
         let address = block.as_ptr().addr();
         blocks.push(block);

@@ -64,3 +64,25 @@ fn is_memory_low() -> bool {
     MemoryLimit::read()
         .is_some_and(|limit| limit.available_bytes < limit.total_bytes / RESERVE_DIVISOR)
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::atomic::AtomicUsize;
+
+    use super::*;
+
+    /// This test program has the system's allocator, whose addresses do not ascend as mimalloc's do.
+    #[test]
+    fn prefault_ends_whatever_addresses_the_allocator_returns() {
+        const BYTE_COUNT: usize = 64 << 20;
+        // A small block of 1 MiB takes two checks for cancellation, and the last chunk is rounded up.
+        const MAX_CHECK_COUNT: usize = 4 * (BYTE_COUNT >> 20);
+        let pool = rayon::ThreadPoolBuilder::new().num_threads(2).build().unwrap();
+        for _ in 0..4 {
+            let check_count = AtomicUsize::new(0);
+            let is_cancelled = || check_count.fetch_add(1, Ordering::Relaxed) >= MAX_CHECK_COUNT;
+            pool.install(|| prefault_memory(BYTE_COUNT, is_cancelled));
+            assert!(check_count.into_inner() < MAX_CHECK_COUNT, "only the cancellation ended it");
+        }
+    }
+}
