@@ -1,4 +1,9 @@
 //! Seeded fuzzing of the HTTP API's bodies, paths and query strings.
+//! It is a program of its own because `silverbrook_fuzz` sets the allocator.
+
+#[path = "validator/cluster.rs"]
+#[expect(dead_code, reason = "the program `validator` uses the rest")]
+mod cluster;
 
 use silverbrook_api::{GrantQuery, Problem, paths};
 use silverbrook_fuzz::{fuzz_decoder, generate_inputs};

@@ -2,7 +2,6 @@
 
 mod aggregation;
 mod cluster;
-mod fuzz;
 mod history;
 mod lanes;
 mod lifecycle;
@@ -10,3 +9,7 @@ mod limits;
 mod operator;
 mod requests;
 mod routes;
+
+/// As in the binary. The system's allocator keeps each aggregation job's memory in that thread's arena.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
