@@ -1,5 +1,6 @@
 //! A ledger that an earlier release left with unfinalized heights continues under this release.
 
+mod agreed_time;
 mod old_gateways;
 mod old_release;
 mod stored_state;

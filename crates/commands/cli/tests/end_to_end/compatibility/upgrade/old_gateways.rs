@@ -14,9 +14,9 @@ use crate::gateway::{COMMAND, CREATE, Caller, RESTART, connect_caller, start_gat
 use crate::harness::{Workspace, lock_machine};
 
 /// Above the row indices of `bench`. Each key has a reference of its own.
-const FIRST_REFERENCE: usize = 2_000_000;
+pub(super) const FIRST_REFERENCE: usize = 2_000_000_000;
 
-struct KeyedCall {
+pub(super) struct KeyedCall {
     key: String,
     path: &'static str,
     body: String,
@@ -129,7 +129,7 @@ impl KeyedCall {
         Self { key, path: "/v1/transfers", body, result: None }
     }
 
-    fn post_call(&mut self, caller: &Caller) {
+    pub fn post_call(&mut self, caller: &Caller) {
         self.repeat_call(caller, false);
     }
 
@@ -149,7 +149,11 @@ impl KeyedCall {
     }
 }
 
-fn pay_keys(caller: &Caller, calls: &mut Vec<KeyedCall>, keys: impl IntoIterator<Item = String>) {
+pub(super) fn pay_keys(
+    caller: &Caller,
+    calls: &mut Vec<KeyedCall>,
+    keys: impl IntoIterator<Item = String>,
+) {
     for key in keys {
         let mut call = KeyedCall::new_transfer(key, calls.len());
         call.post_call(caller);
@@ -158,14 +162,14 @@ fn pay_keys(caller: &Caller, calls: &mut Vec<KeyedCall>, keys: impl IntoIterator
 }
 
 /// Leaves a call in flight.
-fn start_call(caller: &Caller, calls: &mut Vec<KeyedCall>) {
+pub(super) fn start_call(caller: &Caller, calls: &mut Vec<KeyedCall>) {
     let call = KeyedCall::new_transfer(format!("in-flight-{}", calls.len()), calls.len());
     caller.post_once(&format!("{}?wait_ms=0", call.path), &call.key, &call.body);
     calls.push(call);
 }
 
 /// Release 1 sends no token.
-fn trust_loopback(workspace: &Workspace, index: usize) {
+pub(super) fn trust_loopback(workspace: &Workspace, index: usize) {
     let name = format!("net/validator-{index}/node.toml");
     let config = workspace.read_file(&name);
     if !config.contains("[access]") {

@@ -164,6 +164,15 @@ fn try_kill_at_every_stage(version: u16) -> Option<(Workspace, StoredStates)> {
 
 impl Run {
     pub fn start(seed: u64) -> Self {
+        Self::start_with(
+            SETTINGS,
+            "--rate 100 --rejection-share 0.1 --duration 3 --timeout 1",
+            seed,
+        )
+    }
+
+    /// `settings` are flags of `devnet`, and `load` those of `bench`.
+    pub fn start_with(settings: &str, load: &str, seed: u64) -> Self {
         let workspace = Workspace::new();
         let start_command = |arguments: &str| start_old_release(&workspace, arguments);
         let port = read_variable("BASE_PORT")
@@ -171,14 +180,13 @@ impl Run {
         // The devnet only initializes the data directories.
         let size = format!("--validators {VALIDATOR_COUNT}");
         let devnet =
-            start_command(&format!("devnet --dir net {size} --base-port {port} {SETTINGS}"));
+            start_command(&format!("devnet --dir net {size} --base-port {port} {settings}"));
         wait_until("the devnet is ready", || devnet.read_log().lines().any(|line| line == "ready"));
         drop(devnet);
         let validators =
             (0..VALIDATOR_COUNT).map(|index| start_command(&format_node_command(index))).collect();
         wait_for_height(&workspace, 0);
-        let load =
-            format!("--rate 100 --rejection-share 0.1 --seed {seed} --duration 3 --timeout 1");
+        let load = format!("{load} --seed {seed}");
         let bench = start_command(&format!("bench --cluster net --receipts receipts.csv {load}"));
         Self { bench, validators, workspace, rng: StdRng::seed_from_u64(seed) }
     }
@@ -219,6 +227,6 @@ pub(super) fn start_old_release(workspace: &Workspace, arguments: &str) -> Proce
     workspace.start_process([binary.as_str()].into_iter().chain(arguments.split(' ')))
 }
 
-fn read_variable<T: FromStr<Err: std::fmt::Debug>>(name: &str) -> Option<T> {
+pub(super) fn read_variable<T: FromStr<Err: std::fmt::Debug>>(name: &str) -> Option<T> {
     std::env::var(name).ok().map(|text| text.parse().expect(name))
 }
