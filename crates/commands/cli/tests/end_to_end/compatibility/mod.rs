@@ -2,6 +2,7 @@
 
 mod changes;
 mod create;
+mod grants;
 mod history;
 mod keys;
 mod outputs;

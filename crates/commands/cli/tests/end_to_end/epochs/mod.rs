@@ -14,10 +14,10 @@ mod removal;
 pub mod restart;
 mod restart_backups;
 mod restart_consent;
-mod restart_evidence;
+pub mod restart_evidence;
 mod restart_feeds;
 mod restart_gateways;
-mod restart_key_changes;
+pub mod restart_key_changes;
 mod restart_keys;
 mod restart_proposals;
 mod restart_timelines;
@@ -93,7 +93,7 @@ pub fn wait_until_voting(workspace: &Workspace, url: &str) {
 }
 
 /// Checks the aggregate proof and every height, from the genesis root alone.
-fn audit_ledger(workspace: &Workspace, devnet: &Devnet, validator: usize) {
+pub fn audit_ledger(workspace: &Workspace, devnet: &Devnet, validator: usize) {
     let (root, url) = (
         format!("--genesis-root {}", devnet.get_genesis_root()),
         devnet.get_field(validator, "api_url"),

@@ -25,11 +25,7 @@ pub(super) fn format_approval(index: usize) -> String {
 }
 
 /// Returns the balance that validator `index` then serves.
-pub(super) fn wait_for_height(
-    workspace: &Workspace,
-    index: usize,
-    height: u64,
-) -> serde_json::Value {
+pub fn wait_for_height(workspace: &Workspace, index: usize, height: u64) -> serde_json::Value {
     workspace.expect_json(
         0,
         &format!("balance {CLUSTER} --account 7 --validator {index} --min-height {height}"),

@@ -43,7 +43,7 @@ pub(super) fn complete_restart(workspace: &Workspace, devnet: &mut Devnet, appro
 }
 
 /// Like [`complete_restart`], for a restart from validator 0 that discards key changes of member 2.
-pub(super) fn restart_without_seals(workspace: &Workspace, devnet: &mut Devnet) {
+pub fn restart_without_seals(workspace: &Workspace, devnet: &mut Devnet) {
     let record = format!("net/validator-2/key-changes-{:.16}", devnet.get_genesis_root());
     workspace.expect_json(0, &format!("{} --key-changes {record}", format_proposal(0)));
     complete_restart(workspace, devnet, "--discard-through 1000");

@@ -24,7 +24,7 @@ fn list_members(workspace: &Workspace) -> Value {
 }
 
 /// Every validator restores the backup, and the shared profile loses its caches.
-pub(super) fn lose_later_heights(workspace: &Workspace, devnet: &Devnet) {
+pub fn lose_later_heights(workspace: &Workspace, devnet: &Devnet) {
     halt_ledger(workspace, devnet, submit_transfer(workspace, 0, ""), &[0, 1, 2, 3]);
     list_profile_caches(workspace, devnet).iter().for_each(|path| _ = fs::remove_file(path));
 }

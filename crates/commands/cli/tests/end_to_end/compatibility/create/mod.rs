@@ -1,6 +1,7 @@
 //! Writes the fixtures of a release. `fixtures/README.md` has the command.
 
 mod changes;
+mod grants;
 mod restarts;
 
 use std::fs;

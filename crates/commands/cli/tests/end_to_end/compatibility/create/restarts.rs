@@ -66,6 +66,8 @@ fn create_restarted_fixture() {
             fs::remove_file(directory.join("aggregate")).ok();
         }
     }
+    // This takes the deleted proofs out of the manifest.
+    workspace.expect_json(0, BACKUP);
     let names = ["archives-0", "backup", "expected.json", "kept.archive", "net"];
     save_fixtures(workspace, &names, &get_fixture_directory(format!("{version}-restarted")));
 }
