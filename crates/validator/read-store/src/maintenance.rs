@@ -10,9 +10,8 @@ use silverbrook_runtime::NodeError;
 use silverbrook_runtime::metrics::Metrics;
 use silverbrook_runtime::supervisor::{Priority, Supervisor};
 use silverbrook_storage::{
-    PrunePolicy, Storage, StorageError, adopt_archive_directory, extend_archive_claim,
-    extend_archives, find_archived_opening, prune_attested_history, prune_history,
-    prune_mirrored_history,
+    Copies, PrunePolicy, Storage, StorageError, adopt_archive_directory, extend_archive_claim,
+    extend_archives, find_archived_opening, prune_history,
 };
 use silverbrook_types::{EpochHistory, Height, ValidatorIndex};
 
@@ -169,9 +168,11 @@ fn archive_history(
         worker.run_task(move |progress| extend_archives(&data_dir, &chain, &archives, progress));
     let policy = adjust_policy(handles, config.create_prune_policy())?;
     let (data_dir, chain, archives) = copy_inputs();
-    let prune = if handles.validator.is_some() { prune_history } else { prune_mirrored_history };
-    let pruned =
-        worker.run_task(move |progress| prune(&data_dir, &chain, &archives, policy, progress));
+    let is_mirror = handles.validator.is_none();
+    let pruned = worker.run_task(move |progress| {
+        let copies = if is_mirror { Copies::Mirrored(&archives) } else { Copies::Local(&archives) };
+        prune_history(&data_dir, &chain, copies, policy, progress)
+    });
     let (new_archives, pruned) = (exported?.archives.len(), pruned?);
     if new_archives > 0 || pruned.pruned_heights > 0 {
         tracing::info!(new_archives, first_height = %pruned.first_height, limited_by = ?pruned.limited_by, "archived the history");
@@ -226,8 +227,8 @@ fn prune_attested(handles: &Handles, supervisor: &Supervisor) -> Result<(), Stor
         )?;
         let chain = handles.epochs.copy_through(handles.epochs.get_latest().epoch());
         let progress = |_| check_stop(supervisor);
-        let pruned =
-            prune_attested_history(&handles.data_dir, &chain, attested_height, policy, &progress)?;
+        let copies = Copies::Attested(attested_height);
+        let pruned = prune_history(&handles.data_dir, &chain, copies, policy, &progress)?;
         if pruned.pruned_heights > 0 {
             tracing::info!(first_height = %pruned.first_height, %attested_height, "pruned the history that the archivists hold");
         }

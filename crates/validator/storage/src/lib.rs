@@ -74,8 +74,7 @@ pub use history_files::HistoryFiles;
 pub use lanes::{CertifiedPage, LaneQuery};
 pub use own_log::{RefillSummary, refill_own_log};
 pub use pruning::{
-    DEFAULT_MIN_HISTORY_DAYS, PruneLimit, PrunePolicy, PruneSummary, prune_attested_history,
-    prune_history, prune_mirrored_history,
+    Copies, DEFAULT_MIN_HISTORY_DAYS, PruneLimit, PrunePolicy, PruneSummary, prune_history,
 };
 pub use query::*;
 pub use quotas::ReplacedQuotas;

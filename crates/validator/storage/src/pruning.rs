@@ -65,56 +65,20 @@ pub enum PruneLimit {
 }
 
 /// Where the heights survive that are pruned.
-enum Copies<'a> {
+#[derive(Clone, Copy, Debug)]
+pub enum Copies<'a> {
+    /// In this archive, or directory of archives.
     Local(&'a Path),
     /// Like `Local`, for a mirror, which has no own log.
     Mirrored(&'a Path),
+    /// With the archivists, of which enough have claimed verified archives through this height.
     Attested(Height),
 }
 
-/// Deletes the history that `policy` selects and `archives` hold, after verifying them. `archives`
-/// is a file or a directory. It keeps what a restart and a peer's state sync need: all from the
-/// deduplication window of the newest snapshot under the aggregate. It first completes the own log.
+/// Deletes the history that `policy` selects and `copies` hold, after verifying any local ones. It keeps
+/// what a restart and a peer's state sync need: all from the deduplication window of the newest
+/// snapshot under the aggregate. It first completes the own log.
 pub fn prune_history(
-    data_directory: &Path,
-    epochs: &EpochHistory,
-    archives: &Path,
-    policy: PrunePolicy,
-    progress: Progress,
-) -> Result<PruneSummary> {
-    prune_copied_history(data_directory, epochs, Copies::Local(archives), policy, progress)
-}
-
-/// Like [`prune_history`], for the store of a mirror.
-pub fn prune_mirrored_history(
-    data_directory: &Path,
-    epochs: &EpochHistory,
-    archives: &Path,
-    policy: PrunePolicy,
-    progress: Progress,
-) -> Result<PruneSummary> {
-    prune_copied_history(data_directory, epochs, Copies::Mirrored(archives), policy, progress)
-}
-
-/// Like [`prune_history`], for a validator without archives. Enough archivists have claimed verified
-/// archives of this history through `attested_height`.
-pub fn prune_attested_history(
-    data_directory: &Path,
-    epochs: &EpochHistory,
-    attested_height: Height,
-    policy: PrunePolicy,
-    progress: Progress,
-) -> Result<PruneSummary> {
-    prune_copied_history(
-        data_directory,
-        epochs,
-        Copies::Attested(attested_height),
-        policy,
-        progress,
-    )
-}
-
-fn prune_copied_history(
     data_directory: &Path,
     epochs: &EpochHistory,
     copies: Copies,

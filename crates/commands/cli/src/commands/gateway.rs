@@ -4,14 +4,13 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use serde_json::json;
 use silverbrook_cli_support::output_guard::check_call_log;
 use silverbrook_client::{ClientError, DEFAULT_EXPIRY};
-use silverbrook_gateway::{GatewayConfig, GatewayError, TlsFiles, run_gateway};
+use silverbrook_gateway::{GatewayConfig, GatewayError, run_gateway};
 use silverbrook_types::MemberIndex;
 
+use super::tls_arguments::TlsArguments;
 use crate::error::InputError;
-use crate::files::print_json;
 use crate::keys::{KeyKind, read_key_file, write_key_file};
 use crate::process::{disable_huge_pages, listen_for_termination};
 use crate::session::LedgerArguments;
@@ -57,12 +56,8 @@ pub struct Arguments {
     stop_delay: u16,
     #[command(flatten)]
     retention: RetentionArguments,
-    /// Certificate chain, as PEM
-    #[arg(long, value_name = "FILE", requires = "tls_key")]
-    tls_certificate: Option<PathBuf>,
-    /// Private key of the certificate, as PEM
-    #[arg(long, value_name = "FILE", requires = "tls_certificate")]
-    tls_key: Option<PathBuf>,
+    #[command(flatten)]
+    tls: TlsArguments,
 }
 
 impl Arguments {
@@ -95,8 +90,6 @@ impl Arguments {
         }
         let token = self.token_file.map(|path| read_key_file(&path, KeyKind::GatewayToken));
         let default_log = self.tokens.as_ref().map(|path| path.with_added_extension("log"));
-        let tls = self.tls_certificate.zip(self.tls_key);
-        let scheme = if tls.is_some() { "https" } else { "http" };
         let config = GatewayConfig {
             listen: self.listen,
             data_dir: self.data_dir,
@@ -106,13 +99,9 @@ impl Arguments {
             call_log_file: self.call_log.or(default_log),
             submitter: self.retention.create_config(Duration::from_secs(self.expiry)),
             stop_delay: Duration::from_secs(self.stop_delay.into()),
-            tls: tls.map(|(certificate, key)| TlsFiles { certificate, key }),
+            tls: self.tls.get_files(),
         };
-        // A closed or blocked standard output must not stop the service.
-        let announce = |address| {
-            let result = json!({ "url": format!("{scheme}://{address}") });
-            tokio::task::spawn_blocking(move || print_json(&result));
-        };
+        let announce = |address| self.tls.print_url(address);
         let shutdown = listen_for_termination()?;
         match run_gateway(config, &session.client, signer, announce, shutdown).await {
             Err(

@@ -4,14 +4,12 @@ use std::net::SocketAddr;
 use std::num::NonZeroU32;
 use std::path::PathBuf;
 
-use serde_json::json;
-use silverbrook_gateway::TlsFiles;
 use silverbrook_mirror::{MirrorConfig, MirrorDirectory, run_mirror};
 use silverbrook_node::StorageConfig;
 use silverbrook_types::MemberIndex;
 
 use super::node::convert_node_result;
-use crate::files::print_json;
+use super::tls_arguments::TlsArguments;
 use crate::keys::{KeyKind, read_key_file};
 use crate::process::{listen_for_termination, log_hangups};
 use crate::session::LedgerArguments;
@@ -32,12 +30,8 @@ pub struct Arguments {
     /// Holds the bearer token of all callers: 64 hexadecimal digits, readable only by its owner
     #[arg(long, value_name = "FILE")]
     token_file: Option<PathBuf>,
-    /// Certificate chain, as PEM
-    #[arg(long, value_name = "FILE", requires = "tls_key")]
-    tls_certificate: Option<PathBuf>,
-    /// Private key of the certificate, as PEM
-    #[arg(long, value_name = "FILE", requires = "tls_certificate")]
-    tls_key: Option<PathBuf>,
+    #[command(flatten)]
+    tls: TlsArguments,
     /// Write the archives here. A start first replays those that are ahead of the mirror
     /// [default: archives in --data-dir]
     #[arg(long, value_name = "DIR")]
@@ -60,13 +54,11 @@ impl Arguments {
             session.load_token_key()?;
         }
         let token = self.token_file.map(|path| read_key_file(&path, KeyKind::GatewayToken));
-        let tls = self.tls_certificate.zip(self.tls_key);
-        let scheme = if tls.is_some() { "https" } else { "http" };
         let config = MirrorConfig {
             directory: MirrorDirectory(self.data_dir),
             listen: self.listen,
             token: token.transpose()?.map(hex::encode),
-            tls: tls.map(|(certificate, key)| TlsFiles { certificate, key }),
+            tls: self.tls.get_files(),
             storage: StorageConfig {
                 archive_dir: self.archive_dir,
                 archive_interval_seconds: self.archive_interval,
@@ -75,11 +67,7 @@ impl Arguments {
                 ..StorageConfig::default()
             },
         };
-        // A closed or blocked standard output must not stop the service.
-        let announce = |address| {
-            let result = json!({ "url": format!("{scheme}://{address}") });
-            tokio::task::spawn_blocking(move || print_json(&result));
-        };
+        let announce = |address| self.tls.print_url(address);
         let shutdown = listen_for_termination()?;
         convert_node_result(run_mirror(config, &session.client, announce, shutdown).await)
     }

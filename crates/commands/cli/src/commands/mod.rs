@@ -23,6 +23,7 @@ mod statement;
 mod status;
 mod storage;
 mod submit;
+mod tls_arguments;
 mod token;
 mod transfer;
 mod verify;

@@ -137,7 +137,8 @@ impl HistoryArguments {
                     ..configured
                 };
                 run_operation(|progress| {
-                    storage::prune_history(&config.data_dir, &epochs, &archive, policy, progress)
+                    let copies = storage::Copies::Local(&archive);
+                    storage::prune_history(&config.data_dir, &epochs, copies, policy, progress)
                 })
             }
             Self::Import { validator, archive, prove_later_heights } => {

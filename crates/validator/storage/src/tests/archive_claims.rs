@@ -50,9 +50,14 @@ fn validator_without_archives_prunes_only_attested_heights_and_keeps_its_own_fee
     let expected = storage.read_feed(&query).unwrap();
     for attested in [0, 50, 120].map(Height) {
         let data = validator.directory.path();
-        let summary =
-            prune_attested_history(data, &ledger.epochs, attested, PRUNE_ALL, IGNORE_PROGRESS)
-                .unwrap();
+        let summary = prune_history(
+            data,
+            &ledger.epochs,
+            Copies::Attested(attested),
+            PRUNE_ALL,
+            IGNORE_PROGRESS,
+        )
+        .unwrap();
         assert_eq!(
             (summary.first_height, summary.limited_by),
             (attested.next(), PruneLimit::Archive)
@@ -115,8 +120,14 @@ fn wiped_validator_prunes_nothing_until_its_backfill_has_completed_the_own_log()
     finish_maintenance(&validator.storage);
     let prune = || {
         let data = validator.directory.path();
-        prune_attested_history(data, &ledger.epochs, Height(120), PRUNE_ALL, IGNORE_PROGRESS)
-            .map(|summary| (summary.first_height, summary.limited_by))
+        prune_history(
+            data,
+            &ledger.epochs,
+            Copies::Attested(Height(120)),
+            PRUNE_ALL,
+            IGNORE_PROGRESS,
+        )
+        .map(|summary| (summary.first_height, summary.limited_by))
     };
     assert_eq!(prune().unwrap(), (Height(1), PruneLimit::OwnLog));
     ledger.install(&validator.storage, 1..60);

@@ -26,8 +26,15 @@ fn pruning_follows_an_archive_and_keeps_what_state_sync_needs() {
         export_archive(directory.path(), &ledger.epochs, heights, &path, IGNORE_PROGRESS)
             .map(|_| path)
     };
-    let prune =
-        |path| prune_history(directory.path(), &ledger.epochs, path, PRUNE_ALL, IGNORE_PROGRESS);
+    let prune = |path| {
+        prune_history(
+            directory.path(),
+            &ledger.epochs,
+            Copies::Local(path),
+            PRUNE_ALL,
+            IGNORE_PROGRESS,
+        )
+    };
     let (whole, late) = (export("whole", None).unwrap(), export("late", Some(2)).unwrap());
     assert!(matches!(export("whole", None), Err(StorageError::ArchiveExists { .. })));
     let mut batches = Vec::new();

@@ -6,7 +6,7 @@ use silverbrook_types::Height;
 use tempfile::TempDir;
 
 use super::fixture::{IGNORE_PROGRESS, Ledger};
-use crate::{PrunePolicy, PruneSummary, Storage, extend_archives, prune_history};
+use crate::{Copies, PrunePolicy, PruneSummary, Storage, extend_archives, prune_history};
 
 pub const PRUNE_ALL: PrunePolicy =
     PrunePolicy { now_ms: u64::MAX, min_age_days: 0, max_age_days: Some(0), max_bytes: None };
@@ -48,6 +48,7 @@ impl<'a> Validator<'a> {
     pub fn archive_and_prune(&self, policy: PrunePolicy) -> PruneSummary {
         let (data, archives) = (self.directory.path(), self.archives.path());
         extend_archives(data, &self.ledger.epochs, archives, IGNORE_PROGRESS).unwrap();
-        prune_history(data, &self.ledger.epochs, archives, policy, IGNORE_PROGRESS).unwrap()
+        prune_history(data, &self.ledger.epochs, Copies::Local(archives), policy, IGNORE_PROGRESS)
+            .unwrap()
     }
 }

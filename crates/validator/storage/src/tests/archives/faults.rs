@@ -19,8 +19,10 @@ fn pruning_stops_at_a_missing_height_and_passes_one_that_peers_have_pruned() {
     ledger.install(&storage, 1..10);
     let (data, epochs) = (directory.path(), &ledger.epochs);
     extend_archives(data, epochs, archives.path(), IGNORE_PROGRESS).unwrap_err();
-    let prune =
-        || prune_history(data, epochs, archives.path(), PRUNE_ALL, IGNORE_PROGRESS).unwrap();
+    let prune = || {
+        prune_history(data, epochs, Copies::Local(archives.path()), PRUNE_ALL, IGNORE_PROGRESS)
+            .unwrap()
+    };
     let summary = prune();
     assert_eq!((summary.first_height, summary.limited_by), (Height(10), PruneLimit::Archive));
     finish_maintenance(&storage);
@@ -42,7 +44,7 @@ fn heights_that_a_backfill_adds_during_a_prune_are_kept() {
         }
         std::ops::ControlFlow::Continue(())
     };
-    let result = prune_history(data, epochs, archives.path(), PRUNE_ALL, &backfill);
+    let result = prune_history(data, epochs, Copies::Local(archives.path()), PRUNE_ALL, &backfill);
     assert!(matches!(result, Err(StorageError::ArchiveGap { .. })));
     finish_maintenance(&storage);
     assert_eq!(storage.list_stored(), [Height(1)..Height(101)]);
@@ -64,7 +66,7 @@ fn pruning_frees_space_on_a_full_disk_as_far_as_the_own_log_is_durable() {
         let (data, epochs) = (directory.path(), &ledger.epochs);
         extend_archives(data, epochs, archives.path(), IGNORE_PROGRESS).unwrap();
         run_on_full_disk(|| {
-            prune_history(data, epochs, archives.path(), PRUNE_ALL, IGNORE_PROGRESS)
+            prune_history(data, epochs, Copies::Local(archives.path()), PRUNE_ALL, IGNORE_PROGRESS)
         })
         .unwrap();
         let (storage, _) = ledger.open(data);
