@@ -10,4 +10,4 @@
 
 **Cost.** A `chmod` or a move to another volume makes the archivist verify those files and all later ones again.
 
-**Test.** `claim_does_not_cover_a_file_that_was_copied_or_changed_after_its_verification`. No test covers the withdrawal after a stall.
+**Test.** `claim_does_not_cover_a_file_that_was_copied_or_changed_after_its_verification`. For the stall, `archivist_whose_volume_hangs_withdraws_its_claim_and_blocks_the_removal_of_another`.

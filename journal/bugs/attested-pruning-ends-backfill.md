@@ -6,8 +6,8 @@
 
 **Cause.** An attested height counted as archived, but only local archives can fill the own log.
 
-**Fix.** Such a validator prunes nothing while its own log lacks a missing height, and does not ask the archivists while a backfill makes progress.
+**Fix.** Such a validator prunes nothing while its own log lacks a missing height, nor while a backfill makes progress.
 
 **Rejected.** Waiting also for the heights that all peers have pruned: the disk would grow until an operator refills the log.
 
-**Test.** `wiped_validator_prunes_nothing_until_its_backfill_has_completed_the_own_log`.
+**Test.** `wiped_validator_prunes_nothing_until_its_backfill_has_completed_the_own_log` and `attested_height_is_not_pruned_while_a_backfill_makes_progress`.

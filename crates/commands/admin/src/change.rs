@@ -18,7 +18,7 @@ use crate::pending_key::PendingKey;
 use crate::proposal::{JoinArguments, ProposeArguments};
 use crate::restart::RestartArguments;
 use crate::seal_files::record_sealed_change;
-use crate::submission::{AppliedChange, SubmissionArguments};
+use crate::submission::{AppliedChange, Overrides, SubmissionArguments};
 
 #[derive(clap::Subcommand)]
 pub enum Arguments {
@@ -78,6 +78,9 @@ pub struct ApplyArguments {
     /// For a restart: this validator does not wait for these validators, and its member accepts the loss of any saved height that only they hold. Each member that has lost its voting record gives it, for each restart. For a new rules version: these validators need not be upgraded
     #[arg(long, value_name = "INDEX", value_delimiter = ',')]
     without_validator: Vec<ValidatorIndex>,
+    /// Release an archivist although too few others hold all heights. Pruned history may then be lost for ever
+    #[arg(long)]
+    accept_history_loss: bool,
     #[command(flatten)]
     submission: SubmissionArguments,
 }
@@ -173,7 +176,10 @@ impl ApplyArguments {
                     .submit_change(
                         &session.client,
                         &collect_approvals(&latest.descriptor)?,
-                        &self.without_validator,
+                        Overrides {
+                            excluded_validators: &self.without_validator,
+                            accepts_history_loss: self.accept_history_loss,
+                        },
                     )
                     .await?
             }

@@ -139,7 +139,7 @@ fn describe_action(
             name_member(*member)
         ),
         Action::SetArchivist { member, is_archivist: false } => format!(
-            "Release {} as an archivist. Confirm first that the others' archives are complete.",
+            "Release {} as an archivist. It may then delete its archives, so `change apply` checks the others'.",
             name_member(*member)
         ),
         Action::SetSetting { setting, value } => {

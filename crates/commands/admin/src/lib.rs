@@ -5,6 +5,7 @@
 //! have stored the seal that retires it; a retired key is never installed again.
 
 mod approval;
+mod archivists;
 pub mod change;
 mod change_file;
 mod change_history;

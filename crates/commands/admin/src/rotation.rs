@@ -18,7 +18,7 @@ use crate::pending_key::PendingKey;
 use crate::proposal::publish_proposal;
 use crate::restart::Draft;
 use crate::seal_files::record_sealed_change;
-use crate::submission::{AppliedChange, SubmissionArguments};
+use crate::submission::{AppliedChange, Overrides, SubmissionArguments};
 
 const GRANT_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -223,7 +223,8 @@ impl OwnChangeArguments {
             latest.descriptor.get_member(member)?,
         )?;
         let approved = select_approvals(&change, &latest.descriptor, &[approval]);
-        let result = self.submission.submit_change(&session.client, &approved, &[]).await;
+        let result =
+            self.submission.submit_change(&session.client, &approved, Overrides::default()).await;
         record_sealed_change(session, &change.proposal, &[&files.admin, key_path]);
         result.map(Some)
     }

@@ -17,6 +17,8 @@ use silverbrook_types::{
 };
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
+use crate::archivists::{check_archives, releases_archivist};
+
 const STATUS_TIMEOUT: Duration = Duration::from_secs(3);
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 
@@ -25,6 +27,14 @@ pub(crate) struct SubmissionArguments {
     /// How long to wait for the change to take effect
     #[arg(long, value_name = "SECONDS", default_value = "60", value_parser = parse_seconds)]
     timeout: Duration,
+}
+
+/// The checks before a submission that the operator has waived.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Overrides<'a> {
+    /// These validators need not implement a new rules version.
+    pub excluded_validators: &'a [ValidatorIndex],
+    pub accepts_history_loss: bool,
 }
 
 #[derive(Clone, Copy, Serialize)]
@@ -49,7 +59,7 @@ impl SubmissionArguments {
         self,
         client: &Client,
         change: &ApprovedChange,
-        excluded_validators: &[ValidatorIndex],
+        overrides: Overrides<'_>,
     ) -> anyhow::Result<AppliedChange> {
         let (latest, now_ms, deadline) = (
             client.epochs().get_latest(),
@@ -66,8 +76,14 @@ impl SubmissionArguments {
             let statuses = fetch_statuses(client, latest.committee.validators()).await;
             check_working_quorum(&next, &statuses)?;
             if latest.descriptor.rules_version != next.rules_version {
-                check_upgraded(&next, &statuses, excluded_validators)?;
+                check_upgraded(&next, &statuses, overrides.excluded_validators)?;
             }
+        }
+        if releases_archivist(&latest.descriptor, &next) && !overrides.accepts_history_loss {
+            let archivists = next.list_archivists();
+            // A member that this change adds has no endpoint yet.
+            let current = latest.committee.validators().filter(|it| archivists.contains(it));
+            check_archives(&archivists, &fetch_statuses(client, current).await)?;
         }
         let mut last_error = None;
         // A stolen key is retired without waiting for the status of its validator.

@@ -118,6 +118,9 @@ pub struct HistoryGap {
     #[schema(value_type = u64)]
     pub last: Height,
     pub height_count: u64,
+    /// Whether the archivists hold these heights, and all are older than `min_history_days`.
+    #[serde(default)]
+    pub is_prunable: bool,
 }
 
 /// One second of a validator's activity. Durations cover the last 10 s.

@@ -43,6 +43,9 @@ pub struct NodeStatus {
     #[serde(default)]
     pub clock: ClockStatus,
     pub history_gap: Option<HistoryGap>,
+    /// Only an archivist has it, while its archives can be read.
+    #[serde(default)]
+    pub archives: Option<ArchiveStatus>,
     pub heights: Heights,
     pub term: u64,
     pub round: u64,
@@ -63,6 +66,16 @@ pub struct NodeStatus {
     pub validators: ValidatorHealth,
     pub disk: DiskUsage,
     pub uptime_ms: u64,
+}
+
+/// How much of the history an archivist holds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ArchiveStatus {
+    /// Its archives are verified from height 1 through this one.
+    #[schema(value_type = u64)]
+    pub verified_height: Height,
+    /// Whether `data_dir` has every later height.
+    pub has_all_heights: bool,
 }
 
 /// How far each stage of the pipeline has advanced.

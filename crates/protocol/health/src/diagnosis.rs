@@ -242,13 +242,20 @@ impl<'a> Diagnoser<'a> {
             let is_critical = is_replaying || self.has_own_fault(ValidatorFault::Behind);
             self.add_warning(DiagnosisKind::CatchingUp, message).is_critical = is_critical;
         }
-        if let Some(HistoryGap { first, last, height_count }) = self.status.history_gap {
+        if let Some(HistoryGap { first, last, height_count, is_prunable }) = self.status.history_gap
+        {
+            let advice = match is_prunable {
+                true => "The archivists hold them, and only the own log needs them here.",
+                false => {
+                    "Until then, no other validator may delete its data. If no peer has them, \
+                     restore a backup."
+                }
+            };
             let message = format!(
                 "History incomplete: {height_count} heights from {first} to {last} are still to be \
-                 fetched. Until then, no other validator may delete its data. If no peer has them, \
-                 restore a backup."
+                 fetched. {advice}"
             );
-            self.add_critical(DiagnosisKind::HistoryGap, message);
+            self.add_warning(DiagnosisKind::HistoryGap, message).is_critical = !is_prunable;
         }
     }
 

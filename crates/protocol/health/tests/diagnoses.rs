@@ -321,9 +321,13 @@ fn validator_that_is_behind_or_lacks_history_does_not_report_itself_recovered() 
         first: Height(61),
         last: Height(102),
         height_count: 42,
+        is_prunable: false,
     });
     let status = cluster.expect_diagnoses(0, &[HistoryGap], &[]);
     assert_eq!((&*status.phase, status.can_vote), ("recovering", true));
+
+    cluster.validators[0].status.history_gap.as_mut().unwrap().is_prunable = true;
+    cluster.expect_diagnoses(0, &[], &[HistoryGap]);
 }
 
 #[test]

@@ -15,8 +15,8 @@ use silverbrook_peers::PeerTable;
 use silverbrook_replica::ProofSystem;
 use silverbrook_storage::Storage;
 use silverbrook_sync::{
-    Client, MAX_REQUEST_BYTES, Message, PeerWait, QuotaRepair, RESPONSE_QUEUE_CAPACITY, Request,
-    RequestQueue, Response, SyncError, Transport, answer_request,
+    AttestationSchedule, Client, MAX_REQUEST_BYTES, Message, PeerWait, QuotaRepair,
+    RESPONSE_QUEUE_CAPACITY, Request, RequestQueue, Response, SyncError, Transport, answer_request,
 };
 use silverbrook_types::{FinalityCertificate, FinalityHeader, Height, ValidatorIndex, encode};
 use tokio::runtime::Handle;
@@ -40,8 +40,6 @@ const MAX_PROOF_BY_PROOF_HEIGHTS: u64 = 256;
 const REBUILD_TIMEOUT: Duration = Duration::from_secs(60);
 /// A peer may send this many responses without a new request.
 const MAX_EXPECTED_RESPONSES: u8 = 2;
-/// Peers are connected by then.
-const FIRST_ATTESTATION_DELAY: Duration = Duration::from_secs(60);
 const BACKFILL_INTERVAL: Duration = Duration::from_secs(1);
 /// After rounds without progress: while there is a gap, and while only pruned heights are absent.
 const MAX_GAP_RETRY_DELAY: Duration = Duration::from_secs(8);
@@ -168,9 +166,7 @@ impl Shared {
         let mut peer_wait = PeerWait::new(Instant::now());
         let mut quota_repair = QuotaRepair::default();
         let archive_interval = self.handles.config.storage.get_archive_interval();
-        let mut attest_at = Instant::now() + archive_interval.min(FIRST_ATTESTATION_DELAY);
-        // A short `archive_interval` is due in every iteration, and would exclude the repairs below.
-        let mut has_just_attested = false;
+        let mut attestations = AttestationSchedule::new(Instant::now(), archive_interval);
         loop {
             let is_sync_requested = select_biased! {
                 recv(self.handles.supervisor.get_stop_receiver()) -> _ => return Ok(()),
@@ -191,14 +187,8 @@ impl Shared {
                     if result.is_ok() { 1 } else { MAX_RETRY_FACTOR.min(2 * retry_factor) };
                 delay = Duration::ZERO;
                 result
-            } else if !std::mem::take(&mut has_just_attested)
-                && attest_at <= Instant::now()
-                && !delay.is_zero()
-            {
-                // Not while a backfill makes progress: pruning would end it, and the own log needs it.
-                let result = self.ask_archivists();
-                (attest_at, has_just_attested) = (Instant::now() + archive_interval, true);
-                result
+            } else if attestations.take_round(Instant::now(), delay.is_zero()) {
+                self.ask_archivists(delay.is_zero())
             } else if quota_repair.is_due(self.list_seals_without_quotas()) {
                 self.repair_quotas(&mut quota_repair, sync_signals)
             } else {
@@ -364,7 +354,7 @@ impl Shared {
     }
 
     /// A validator with `archive_dir` relies only on that. An archivist without one never prunes.
-    fn ask_archivists(&self) -> Result<(), SyncError> {
+    fn ask_archivists(&self, is_backfilling: bool) -> Result<(), SyncError> {
         let Handles { config, identity, metrics, attested_heights, .. } = &*self.handles;
         let archivists = identity.epochs.get_latest().descriptor.list_archivists();
         if config.storage.archive_dir.is_some() || archivists.is_empty() {
@@ -376,9 +366,10 @@ impl Shared {
             metrics.maintenance_failures.inc();
             return Ok(());
         }
-        match self.run_with_client(1, |client| client.find_attested_height(&archivists))? {
-            Some(height) => _ = attested_heights.try_send(height),
-            None => tracing::warn!("too few archivists hold all heights, so nothing is pruned now"),
+        let policy = config.storage.create_prune_policy();
+        let ask = |client: &Client| client.ask_archivists(&archivists, policy, is_backfilling);
+        if let Some(height) = self.run_with_client(1, ask)? {
+            attested_heights.try_send(height).ok();
         }
         Ok(())
     }

@@ -4,7 +4,9 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::{Mutex, RwLock};
-use silverbrook_api::{DiskUsage, Heights, HistoryGap, NodeStatus, STALL_THRESHOLD_MS, build};
+use silverbrook_api::{
+    ArchiveStatus, DiskUsage, Heights, HistoryGap, NodeStatus, STALL_THRESHOLD_MS, build,
+};
 use silverbrook_health::{Observations, ReportExchange, ReportedState, VotingPhase, assess_health};
 use silverbrook_network::Network;
 use silverbrook_replica::{Phase, Status};
@@ -130,6 +132,13 @@ pub(crate) fn build_status(handles: &Handles) -> NodeStatus {
         uptime_ms: handles.started_at.elapsed().as_millis() as u64,
         ..NodeStatus::default()
     };
+    node_status.archives = handles.storage.get_archive_claim().map(|claim| ArchiveStatus {
+        verified_height: claim.height,
+        // A wiped validator has no gap until it has caught up.
+        has_all_heights: node_status.is_ready
+            && handles.storage.find_first_unpruned() <= claim.height.next()
+            && node_status.history_gap.is_none_or(|gap| gap.last <= claim.height),
+    });
     let observations = collect_observations(handles);
     assess_health(&mut node_status, &observations, &handles.report_exchange.lock());
     node_status
@@ -191,7 +200,9 @@ fn find_history_gap(handles: &Handles) -> Option<HistoryGap> {
     let mut gaps = handles.storage.list_gaps();
     gaps.extend(handles.storage.find_lost_tail());
     let height_count = gaps.iter().map(|gap| gap.end.0 - gap.start.0).sum();
-    Some(HistoryGap { first: gaps.first()?.start, last: gaps.last()?.end.previous(), height_count })
+    let (first, last) = (gaps.first()?.start, gaps.last()?.end.previous());
+    let is_prunable = last <= handles.storage.get_prunable_gap_height();
+    Some(HistoryGap { first, last, height_count, is_prunable })
 }
 
 #[cfg(test)]

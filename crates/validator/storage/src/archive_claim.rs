@@ -10,7 +10,7 @@ use crate::archive::report_progress;
 use crate::disk::Directory;
 use crate::error::{IoContext, tolerate_loss};
 use crate::frame::{read_value, write_value};
-use crate::{ArchiveReader, Progress, Result, Storage, list_archives};
+use crate::{ArchiveReader, Progress, PrunePolicy, Result, Storage, list_archives};
 
 /// In the archive directory. It holds each verified file with the claim through it.
 const CLAIM_NAME: &str = ".verified";
@@ -29,6 +29,25 @@ impl Storage {
 
     pub fn set_archive_claim(&self, claim: Option<ArchiveClaim>) {
         *self.store.archive_claim.lock() = claim;
+    }
+
+    /// Recomputes [`Self::get_prunable_gap_height`] from the archivists' latest answer.
+    pub fn update_prunable_gap_height(&self, attested_height: Height, policy: PrunePolicy) {
+        let max_timestamp_ms =
+            policy.get_max_timestamp_ms(&self.store.history, policy.min_age_days);
+        let is_old = |height| {
+            let certificate = self.read_certificate(height);
+            certificate.is_ok_and(|it| it.statement.timestamp_ms <= max_timestamp_ms)
+        };
+        // Timestamps never decrease, so the stored height after a gap bounds those in it.
+        let end = self.list_gaps().pop().map(|gap| gap.end).filter(|&end| is_old(end));
+        *self.store.prunable_gap_height.lock() =
+            end.unwrap_or_default().previous().min(attested_height);
+    }
+
+    /// Missing heights up to this one would be pruned if they were stored.
+    pub fn get_prunable_gap_height(&self) -> Height {
+        *self.store.prunable_gap_height.lock()
     }
 
     /// Whether `claim` names a header of this history.

@@ -95,11 +95,9 @@ pub fn prune_history(
         Err(StorageError::Pruned { .. }) => Ok(Height(0)),
         result => result,
     };
-    let newest_ms = history.get_finalized().map_or(0, |header| header.timestamp_ms);
     // The last batch that is old enough stays, as the evidence that no younger one is missing.
-    let find_by_age = |days: u16| {
-        let timestamp_ms = policy.now_ms.min(newest_ms).saturating_sub(u64::from(days) * DAY_MS);
-        ignore_pruned(history.find_height_by_time(timestamp_ms))
+    let find_by_age = |days| {
+        ignore_pruned(history.find_height_by_time(policy.get_max_timestamp_ms(&history, days)))
     };
     let by_age = policy.max_age_days.map(find_by_age).transpose()?;
     let by_size = policy.max_bytes.map(|bytes| Height(history.log.find_size_boundary(bytes)));
@@ -148,6 +146,14 @@ pub fn prune_history(
             false => reason,
         },
     })
+}
+
+impl PrunePolicy {
+    /// The latest timestamp that is `age_days` old.
+    pub(crate) fn get_max_timestamp_ms(&self, history: &History, age_days: u16) -> u64 {
+        let newest_ms = history.get_finalized().map_or(0, |header| header.timestamp_ms);
+        self.now_ms.min(newest_ms).saturating_sub(u64::from(age_days) * DAY_MS)
+    }
 }
 
 impl Storage {

@@ -86,6 +86,7 @@ pub(crate) struct Store {
     pub lane_tables: TableCache,
     pub aggregate: AggregateCache,
     pub archive_claim: Mutex<Option<ArchiveClaim>>,
+    pub prunable_gap_height: Mutex<Height>,
     pub voting_log: Mutex<VotingLog>,
     /// Held while the epoch chain is written.
     pub writing_epochs: Mutex<()>,
@@ -174,6 +175,7 @@ impl Storage {
             lane_tables: TableCache::default(),
             aggregate: AggregateCache::load(&root)?,
             archive_claim: Mutex::default(),
+            prunable_gap_height: Mutex::default(),
             voting_log: Mutex::new(voting_log),
             writing_epochs: Mutex::new(()),
             finalizing: Mutex::new(watermark),

@@ -1,7 +1,7 @@
 //! The answers of a validator that lies to peers that sync. Compiled only with the `adversary`
-//! feature. Each answer decodes, so that only the requester's verification can refuse it.
+//! feature. Each answer decodes, so that only the requester's checks can refuse it.
 
-use silverbrook_storage::Storage;
+use silverbrook_storage::{ArchiveClaim, Storage};
 use silverbrook_types::EpochHistory;
 
 use super::protocol::{Request, Response};
@@ -17,6 +17,14 @@ pub fn forge_answer(storage: &Storage, epochs: &EpochHistory, request: Request) 
             batches.iter_mut().for_each(|batch| flip_last_bit(batch))
         }
         Response::Quotas(quotas) => quotas.iter_mut().for_each(|quota| *quota ^= 1),
+        // An archivist without archives claims all but the heights that a peer may still lack.
+        Response::Refusal(Request::ArchiveClaim) => {
+            let height = storage.get_finalized_height().previous();
+            if let Ok(certificate) = storage.read_certificate(height) {
+                let header_digest = certificate.statement.compute_digest();
+                response = Response::ArchiveClaim(ArchiveClaim { height, header_digest });
+            }
+        }
         _ => {}
     }
     forge_chunk(storage, request).unwrap_or(response)

@@ -20,6 +20,7 @@ mod snapshots;
 #[cfg(test)]
 mod tests;
 
+pub use archivists::{AttestationSchedule, MIN_ARCHIVISTS, count_required_holders};
 pub use backfill::PeerWait;
 pub use client::Client;
 pub use protocol::{

@@ -171,8 +171,12 @@ fn format_version(status: &NodeStatus) -> String {
 
 fn format_heights(status: &NodeStatus) -> String {
     let heights = status.heights;
+    let archives = status.archives.map_or(String::new(), |archives| {
+        let note = if archives.has_all_heights { "" } else { " (later heights are missing)" };
+        format!(", archived {}{note}", archives.verified_height)
+    });
     format!(
-        "ordered {}, committed {}, proved {}, finalized {}, aggregated {}",
+        "ordered {}, committed {}, proved {}, finalized {}, aggregated {}{archives}",
         heights.ordered, heights.committed, heights.proved, heights.finalized, heights.aggregated
     )
 }

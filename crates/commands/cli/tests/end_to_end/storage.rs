@@ -1,5 +1,7 @@
 //! State sync, archives and backups.
 
+#[cfg(feature = "adversary")]
+mod archivists;
 mod disasters;
 mod lost_heights;
 pub mod pruning;

@@ -1,8 +1,10 @@
 //! The height through which a validator without archives may prune.
 
-use silverbrook_storage::ArchiveClaim;
+use silverbrook_storage::{ArchiveClaim, PrunePolicy};
 
+use super::backfill::sync_storage;
 use super::*;
+use crate::AttestationSchedule;
 
 fn claim_height<const HEIGHT: u64>(source: &Source, _: Response) -> Option<Response> {
     let header_digest = source.get_certificate(HEIGHT).statement.compute_digest();
@@ -37,4 +39,58 @@ fn height_is_attested_only_by_more_than_two_thirds_of_at_least_three_archivists(
             .run_client(&source.storage, peers, |client| client.find_attested_height(&archivists));
         assert_eq!(attested.unwrap(), expected.map(Height), "{archivist_count} of {}", peers.len());
     }
+}
+
+fn ask_archivists(
+    (source, storage): (&Source, &Storage),
+    peers: [Behaviour; 3],
+    min_age_days: u16,
+    is_backfilling: bool,
+) -> Option<Height> {
+    let policy =
+        PrunePolicy { now_ms: u64::MAX, min_age_days, max_age_days: None, max_bytes: None };
+    let archivists = [0, 1, 2].map(ValidatorIndex);
+    let ask = |client: &Client| client.ask_archivists(&archivists, policy, is_backfilling);
+    source.run_client(storage, &peers, ask).unwrap()
+}
+
+#[test]
+fn attested_height_is_not_pruned_while_a_backfill_makes_progress() {
+    let source = Source::generate(250, None);
+    let (_directory, storage) = sync_storage(&source);
+    let ask = |is_backfilling| {
+        ask_archivists((&source, &storage), [claim_height::<200>; 3], 0, is_backfilling)
+    };
+    assert_eq!([ask(true), ask(false)], [None, Some(Height(200))]);
+}
+
+#[test]
+fn gap_is_prunable_only_while_it_is_attested_and_old() {
+    let source = Source::generate(250, None);
+    let (_directory, storage) = sync_storage(&source);
+    let (gap_end, holder) = (storage.list_gaps()[0].end, claim_height::<200> as Behaviour);
+    for (peers, min_age_days, expected) in [
+        ([holder; 3], 1, Height(0)),
+        ([holder; 3], 0, gap_end.previous()),
+        ([holder, holder, HONEST], 0, Height(0)),
+    ] {
+        ask_archivists((&source, &storage), peers, min_age_days, true);
+        assert_eq!(storage.get_prunable_gap_height(), expected);
+    }
+}
+
+#[test]
+fn rounds_are_frequent_during_a_backfill_and_never_consecutive() {
+    let started_at = Instant::now();
+    let list_rounds = |interval_seconds, is_backfilling| {
+        let mut schedule =
+            AttestationSchedule::new(started_at, Duration::from_secs(interval_seconds));
+        let is_due = |&seconds: &u64| {
+            schedule.take_round(started_at + Duration::from_secs(seconds), is_backfilling)
+        };
+        Vec::from_iter((0..5000).filter(is_due).take(3))
+    };
+    assert_eq!(list_rounds(3600, false), [60, 3660]);
+    assert_eq!(list_rounds(3600, true), [60, 120, 180]);
+    assert_eq!(list_rounds(1, false), [1, 3, 5]);
 }

@@ -26,7 +26,7 @@ fn create_inventory(first_unpruned: Height, first_stored: Height) -> Option<Resp
 }
 
 /// A validator that lacks the heights below `WINDOW_BOUNDARY`.
-fn sync_storage(source: &Source) -> (TempDir, Storage) {
+pub(super) fn sync_storage(source: &Source) -> (TempDir, Storage) {
     let (directory, storage) = open_storage(&source.epochs);
     source.sync(&storage, &[HONEST]).unwrap();
     storage.recover().unwrap();
