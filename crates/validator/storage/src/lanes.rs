@@ -252,11 +252,14 @@ impl Storage {
     }
 
     fn get_lane_table(&self, height: Height) -> Result<Arc<LaneTable>> {
-        let cache = &self.store.lane_tables;
+        let (cache, open_tables) = (&self.store.lane_tables, self.list_open_tables());
         let mut batches = Vec::new();
         let mut table = loop {
             let base_height = Height(height.0 - batches.len() as u64);
-            if let Some(table) = cache.get_table(base_height) {
+            let open = open_tables.iter().find(|open| open.0 == base_height);
+            if let Some(table) =
+                open.map(|open| open.1.clone()).or_else(|| cache.get_table(base_height))
+            {
                 break table;
             } else if base_height == Height(0) {
                 break Arc::default();

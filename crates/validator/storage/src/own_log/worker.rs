@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use parking_lot::Mutex;
-use silverbrook_types::{Height, MemberIndex};
+use silverbrook_types::{Height, LaneTable, MemberIndex};
 
 use super::filling::find_replay_start;
 use super::segment::MAX_SEGMENT_HEIGHTS;
@@ -26,6 +26,8 @@ pub(crate) struct LiveLog {
     pub(super) index: Index,
     /// Those of the page that is still open, so that a read need not decode their batches.
     open_links: Mutex<Arc<Links>>,
+    /// The lane tables at both ends of that page, so that a read need not replay them from a checkpoint.
+    open_tables: Mutex<Vec<(Height, Arc<LaneTable>)>>,
     state: Mutex<WorkerState>,
 }
 
@@ -54,6 +56,7 @@ impl Storage {
             log,
             index,
             open_links: Mutex::default(),
+            open_tables: Mutex::default(),
             state: Mutex::default(),
         });
         Ok(())
@@ -78,6 +81,10 @@ impl Storage {
     pub(crate) fn get_open_links(&self, member: MemberIndex) -> Arc<Links> {
         let live = self.store.own_log.get().filter(|live| live.log.member == member);
         live.map(|live| live.open_links.lock().clone()).unwrap_or_default()
+    }
+
+    pub(crate) fn list_open_tables(&self) -> Vec<(Height, Arc<LaneTable>)> {
+        self.store.own_log.get().map(|live| live.open_tables.lock().clone()).unwrap_or_default()
     }
 
     /// The own log, if it is that of `member`.
@@ -132,6 +139,7 @@ impl LiveLog {
         }
         if !heights.is_empty() {
             *self.open_links.lock() = Arc::new(writer.copy_open_links());
+            *self.open_tables.lock() = writer.list_open_tables();
         }
         Ok(!heights.is_empty())
     }

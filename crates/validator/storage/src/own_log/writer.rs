@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use silverbrook_types::{AccountOwners, FinalizedBatch, LaneTable};
+use silverbrook_types::{AccountOwners, FinalizedBatch, Height, LaneTable};
 
 use super::OwnLog;
 use super::page::{Links, OpenPage};
@@ -19,7 +19,9 @@ pub(super) struct LogWriter {
     /// A copy, so that no append waits for the history's lock.
     owners: AccountOwners,
     /// Of the last batch. `None` until a checkpoint.
-    table: Option<LaneTable>,
+    table: Option<Arc<LaneTable>>,
+    /// Of the height before the last page that was opened.
+    page_start: Option<(Height, Arc<LaneTable>)>,
     page: Option<OpenPage>,
     segment: Option<SegmentWriter>,
 }
@@ -27,8 +29,17 @@ pub(super) struct LogWriter {
 impl LogWriter {
     /// `owners` has the accounts that were opened before the first batch.
     pub fn new(first_height: u64, owners: AccountOwners) -> Self {
-        let (table, page, segment) = Default::default();
-        Self { first_height, next_height: 0, is_active: false, owners, table, page, segment }
+        let (table, page_start, page, segment) = Default::default();
+        Self {
+            first_height,
+            next_height: 0,
+            is_active: false,
+            owners,
+            table,
+            page_start,
+            page,
+            segment,
+        }
     }
 
     /// The writer of a running validator's newest heights, whose first batch is at `next_height`.
@@ -54,16 +65,24 @@ impl LogWriter {
         self.next_height = header.height.next().0;
         self.owners.record_opened(&finalized.batch, &finalized.outcomes);
         if self.table.is_none() {
-            let checkpoint = finalized.checkpoint.as_ref().map(|state| state.table.clone());
-            self.table = checkpoint.or_else(|| header.lanes.is_none().then(LaneTable::default));
+            let checkpoint = finalized.checkpoint.as_ref().map(|state| state.table.clone().into());
+            self.table = checkpoint.or_else(|| header.lanes.is_none().then(Arc::default));
         }
         let Some(table) = &mut self.table else { return Ok(()) };
         if header.height.0 >= self.first_height {
-            let page = self.page.get_or_insert_with(|| OpenPage::new(log.member, finalized, table));
+            let page = self.page.get_or_insert_with(|| {
+                self.page_start = Some((header.height.previous(), table.clone()));
+                OpenPage::new(log.member, finalized, table)
+            });
             page.append_batch(finalized, &self.owners)?;
         }
         if header.lanes.is_some() {
-            table.apply_batch(header, &finalized.batch, &finalized.outcomes, &self.owners)?;
+            Arc::make_mut(table).apply_batch(
+                header,
+                &finalized.batch,
+                &finalized.outcomes,
+                &self.owners,
+            )?;
         }
         if self.page.as_ref().is_some_and(OpenPage::is_full) {
             self.close_page(log)?;
@@ -77,6 +96,12 @@ impl LogWriter {
     /// The links that have no closed page yet.
     pub fn copy_open_links(&self) -> Links {
         self.page.as_ref().map(|page| page.links.clone()).unwrap_or_default()
+    }
+
+    /// The lane tables before and after those links.
+    pub fn list_open_tables(&self) -> Vec<(Height, Arc<LaneTable>)> {
+        let newest = self.table.clone().map(|table| (Height(self.next_height).previous(), table));
+        self.page_start.iter().cloned().chain(newest).collect()
     }
 
     /// Makes all appended batches durable.
