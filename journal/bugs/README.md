@@ -361,6 +361,7 @@ Each entry has one bug: its trigger, its cause and the fix. An entry describes t
 - [A row that was added to an earlier release's run was paid again](files-added-row-in-an-earlier-run.md)
 - [A ledger with few provers stalled after a change of leader, and tolerated censorship](protocol-few-provers.md)
 - [An archivist claimed archives that it had not verified](archivist-claims-unverified-files.md)
+- [A change could release the only archivists that held the history](released-archivist-held-the-only-copy.md)
 - [A wiped validator pruned the heights that it was still fetching](attested-pruning-ends-backfill.md)
 - [A mirror ignored `--max-history-days`](mirror-never-prunes.md)
 - [A resumed `history verify` accepted what a whole run rejects](resumed-replay-accepts-more.md)

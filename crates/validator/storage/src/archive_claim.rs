@@ -1,14 +1,14 @@
 //! What an archivist tells its peers: the height through which its archives are verified, from height 1.
 
-use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use silverbrook_types::{Digest, EpochHistory, Height};
 
 use crate::archive::report_progress;
+use crate::checked_files::FileStamp;
 use crate::disk::Directory;
-use crate::error::{IoContext, tolerate_loss};
+use crate::error::tolerate_loss;
 use crate::frame::{read_value, write_value};
 use crate::{ArchiveReader, Progress, PrunePolicy, Result, Storage, list_archives};
 
@@ -61,20 +61,16 @@ impl Storage {
 #[derive(PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 struct VerifiedFile {
     name: Vec<u8>,
-    length: u64,
-    /// In seconds and nanoseconds. Unlike the modification time, no copy preserves it.
-    change_time: (i64, i64),
+    stamp: FileStamp,
     /// A restart of the ledger lowers it.
     end: Height,
 }
 
 impl VerifiedFile {
     fn read_metadata(path: &Path, end: Height) -> Result<Self> {
-        let metadata = path.metadata().context("inspect", path)?;
         Ok(Self {
             name: path.file_name().unwrap_or_default().as_encoded_bytes().to_vec(),
-            length: metadata.len(),
-            change_time: (metadata.ctime(), metadata.ctime_nsec()),
+            stamp: FileStamp::read(path)?,
             end,
         })
     }

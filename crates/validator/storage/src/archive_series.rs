@@ -16,6 +16,7 @@ use crate::archive::{
 };
 use crate::archive_directory::update_manifest;
 use crate::backup::check_not_backup;
+use crate::checked_files::CheckedFiles;
 use crate::disk::{Directory, TEMPORARY_SUFFIX, format_range_name, parse_range_name};
 use crate::frame::has_magic;
 use crate::height_log::HeightLog;
@@ -88,17 +89,22 @@ pub fn extend_archives(
     }
 }
 
-/// Checks the checksum of every batch in the archives of `archive_directory`.
+/// Checks the checksum of every batch in the archives of `archive_directory`. It skips the unchanged
+/// files that it has found intact within `max_check_age`.
 pub fn check_archive_checksums(
     archive_directory: &Path,
     epochs: &EpochHistory,
+    max_check_age: Duration,
     progress: Progress,
 ) -> Result<()> {
-    for (path, heights) in list_archives(archive_directory, epochs)? {
+    let directory = Directory::new(archive_directory, epochs.genesis_root());
+    let checked = CheckedFiles::take_record(&directory, max_check_age)?;
+    let archives = list_archives(archive_directory, epochs)?;
+    for (path, heights) in archives.iter().filter(|(path, _)| !checked.contains(path)) {
         report_progress(progress, heights.start)?;
-        ArchiveReader::open(&path, epochs)?.skip_below(heights.end)?;
+        ArchiveReader::open(path, epochs)?.skip_below(heights.end)?;
     }
-    Ok(())
+    checked.write_record(archives.iter().map(|(path, _)| path))
 }
 
 /// The file `path`, or the `*.archive` files of that directory, each with its heights and sorted by

@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::path::Path;
 use std::sync::Arc;
 
 use parking_lot::{Mutex, RwLock};
@@ -231,10 +232,16 @@ impl HeightLog {
         self.table.read().sealed.keys().map(|&(start, end)| start..end).collect()
     }
 
-    /// Reads every sealed segment and records its damage.
-    pub fn find_damaged_segments(&self) -> Result<Vec<Range<u64>>> {
+    /// Reads each sealed segment for which `is_checked` fails, and records its damage.
+    pub fn find_damaged_segments(
+        &self,
+        is_checked: &dyn Fn(&Path) -> bool,
+    ) -> Result<Vec<Range<u64>>> {
         let mut segments = Vec::new();
         for heights in self.list_segments() {
+            if is_checked(&self.directory.path.join(format_range_name(&heights, EXTENSION))) {
+                continue;
+            }
             let damaged = self.find_damage(&heights)?;
             if !damaged.is_empty() {
                 self.table.write().mark_damaged(heights.clone(), damaged);

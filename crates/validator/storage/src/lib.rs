@@ -21,6 +21,7 @@ mod backup;
 mod balance_tables;
 mod batch_cache;
 mod blobs;
+mod checked_files;
 mod codec;
 mod disk;
 mod epochs;

@@ -1,6 +1,7 @@
 //! Adds entries to a height log from another source, in new sealed segments.
 
 use std::ops::Range;
+use std::path::Path;
 
 use crate::Result;
 use crate::disk::format_range_name;
@@ -19,12 +20,17 @@ impl HeightLog {
         LogCopier { log: self, segment: None }
     }
 
-    /// Reads this whole log, and copies from `source` each entry below `end` that is absent or
-    /// damaged here. Returns the number of bytes copied.
-    pub fn merge_from(&self, source: &Self, end: u64) -> Result<u64> {
+    /// Reads the segments of this log for which `is_checked` fails, and copies from `source` each
+    /// entry below `end` that is absent or damaged here. Returns the number of bytes copied.
+    pub fn merge_from(
+        &self,
+        source: &Self,
+        end: u64,
+        is_checked: &dyn Fn(&Path) -> bool,
+    ) -> Result<u64> {
         // The new entries come first, because a running validator may soon delete them.
         let mut copied_bytes = self.copy_absent(source, end)?;
-        let damaged_segments = self.find_damaged_segments()?;
+        let damaged_segments = self.find_damaged_segments(is_checked)?;
         copied_bytes += self.copy_absent(source, end)?;
         let stored = self.get_stored();
         for heights in

@@ -2,6 +2,7 @@
 
 use std::ops::ControlFlow;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::Context;
 use indicatif::{ProgressBar, ProgressFinish};
@@ -30,6 +31,8 @@ pub enum HistoryArguments {
         /// The last height to export [default: the finalized height]
         #[arg(long, value_name = "H")]
         to_height: Option<Height>,
+        #[command(flatten)]
+        recheck: Recheck,
     },
     /// Check the certificates and requests of archives, and replay them to every state root, offline
     Verify(verify_history::Arguments),
@@ -79,6 +82,8 @@ pub enum BackupArguments {
         /// The backup's directory, outside data_dir
         #[arg(long, value_name = "DIR")]
         output: PathBuf,
+        #[command(flatten)]
+        recheck: Recheck,
     },
     /// Check that a backup is complete, undamaged and certified. It changes nothing
     Verify {
@@ -105,10 +110,23 @@ pub struct Validator {
     config: PathBuf,
 }
 
+#[derive(clap::Args)]
+pub struct Recheck {
+    /// In the output directory, do not reread unchanged history that a run with this option has found intact within this many days
+    #[arg(long, value_name = "DAYS", default_value_t = 0)]
+    recheck_days: u16,
+}
+
+impl Recheck {
+    fn get_max_age(&self) -> Duration {
+        Duration::from_hours(24 * u64::from(self.recheck_days))
+    }
+}
+
 impl HistoryArguments {
     pub fn run(self) -> anyhow::Result<()> {
         match self {
-            Self::Export { validator, output, from_height, to_height } => {
+            Self::Export { validator, output, from_height, to_height, recheck } => {
                 let (NodeConfig { data_dir, storage: settings, .. }, epochs) = validator.load()?;
                 let heights = (from_height, to_height);
                 if !output.is_dir() && !output.to_string_lossy().ends_with('/') {
@@ -125,7 +143,13 @@ impl HistoryArguments {
                         storage::adopt_archive_directory(&output, epochs.genesis_root())?;
                     }
                     let summary = storage::extend_archives(&data_dir, &epochs, &output, progress)?;
-                    storage::check_archive_checksums(&output, &epochs, progress).map(|()| summary)
+                    storage::check_archive_checksums(
+                        &output,
+                        &epochs,
+                        recheck.get_max_age(),
+                        progress,
+                    )
+                    .map(|()| summary)
                 })
             }
             Self::Prune { validator, archive, min_age_days } => {
@@ -182,7 +206,9 @@ impl BackupArguments {
         | Self::Restore { validator, .. }) = &self;
         let (NodeConfig { data_dir, .. }, epochs) = validator.load()?;
         let summary = run_with_progress(|progress| match &self {
-            Self::Create { output, .. } => storage::create_backup(&data_dir, &epochs, output),
+            Self::Create { output, recheck, .. } => {
+                storage::create_backup(&data_dir, &epochs, output, recheck.get_max_age())
+            }
             Self::Verify { backup, .. } => storage::verify_backup(backup, &epochs, progress),
             Self::Restore { backup, .. } => storage::restore_backup(backup, &epochs, &data_dir),
         })?;

@@ -94,7 +94,7 @@ impl Inspection {
         ];
         let mut damaged_files = list_damaged_values(root, &markers)?;
         for log in [batches, &proofs] {
-            for heights in log.find_damaged_segments()? {
+            for heights in log.find_damaged_segments(&|_| false)? {
                 let name = format_range_name(&heights, segment::EXTENSION);
                 damaged_files.push(log.directory.path.join(name));
             }

@@ -4,13 +4,14 @@
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::io;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::{BACKUP_NAME, BackupDefect, BackupState, HEIGHTS_NAME, read_backup_state};
 use crate::Result;
 use crate::blobs::{AGGREGATE_NAME, EVIDENCE_NAME};
+use crate::checked_files::CheckedFiles;
 use crate::disk::Directory;
 use crate::epochs::{ADDRESSES_NAME, EPOCHS_NAME};
 use crate::error::{IoContext, tolerate_loss};
@@ -66,6 +67,11 @@ impl Manifest {
         tolerate_loss(read_value(backup, MANIFEST_NAME))
     }
 
+    /// Splits off the files of `backup` that are in `checked`.
+    pub fn take_checked(&mut self, backup: &Directory, checked: &CheckedFiles) -> Self {
+        Self(self.0.extract_if(.., |path, _| checked.contains(&backup.path.join(path))).collect())
+    }
+
     /// Deletes each permanent file of `backup` that has changed and is intact in `source`, so that the
     /// update copies it again. Returns the permanent files that `source` cannot supply.
     pub fn prepare_repair(self, source: &Directory, backup: &Directory) -> Result<Self> {
@@ -81,12 +87,20 @@ impl Manifest {
     }
 
     /// Ends an update: lists the files of `backup` and those of `self`. Returns the defects of the latter.
-    pub fn write_with_current_files(self, backup: &Directory) -> Result<Vec<BackupDefect>> {
+    /// A file that is still in `checked` keeps its digest from `known`.
+    pub fn write_with_current_files(
+        self,
+        backup: &Directory,
+        (known, checked): (&Self, &CheckedFiles),
+    ) -> Result<Vec<BackupDefect>> {
         let (defects, mut files) = (self.compare_files(backup), self.0);
         for (name, _) in CONTENTS {
             for path in list_paths(backup, name)? {
                 let absolute = backup.path.join(&path);
-                let digest = compute_digest(&absolute).context("read", &absolute)?;
+                let digest = match known.0.get(&path).filter(|_| checked.contains(&absolute)) {
+                    Some(&digest) => digest,
+                    None => compute_digest(&absolute).context("read", &absolute)?,
+                };
                 files.entry(path).or_insert(digest);
             }
         }
@@ -138,6 +152,12 @@ pub(super) fn list_file_defects(backup: &Directory) -> Result<Vec<BackupDefect>>
     let kept = manifest.select_files(|lifetime| lifetime != Lifetime::Removable).0.into_keys();
     let paths = kept.map(|path| backup.path.join(path));
     Ok(paths.filter(|path| !path.exists()).map(BackupDefect::MissingFile).collect())
+}
+
+/// The files of `backup` that grow with the history, and that an update checks in full.
+pub(super) fn list_history_files(backup: &Directory) -> Result<Vec<PathBuf>> {
+    let paths = [list_paths(backup, HISTORY_NAME)?, list_paths(backup, OWN_LOG_NAME)?].concat();
+    Ok(paths.iter().map(|path| backup.path.join(path)).collect())
 }
 
 /// Marks an update of `backup`, and runs its first step. If `prepare` refuses the update, the

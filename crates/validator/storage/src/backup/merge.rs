@@ -6,6 +6,7 @@
 
 use std::fs::File;
 use std::io;
+use std::path::Path;
 
 use itertools::Itertools;
 use silverbrook_types::{CertifiedSeal, EpochHistory, Height};
@@ -34,12 +35,14 @@ pub(super) struct MergeResult {
 }
 
 /// Copies up to the finalized height of the history that `open_history` returns for `source`.
-/// `epochs` has the seals of `target`, and gets those of `source`.
+/// `epochs` has the seals of `target`, and gets those of `source`. A segment of `target` for which
+/// `is_checked` holds counts as intact.
 pub(super) fn merge_state(
     source: &Directory,
     target: &Directory,
     epochs: &EpochHistory,
     open_history: fn(&Directory) -> Result<History>,
+    is_checked: &dyn Fn(&Path) -> bool,
 ) -> Result<MergeResult> {
     for name in [".", SNAPSHOTS_NAME, EVIDENCE_NAME, QUOTAS_NAME] {
         target.get_child(name).prepare()?;
@@ -66,10 +69,10 @@ pub(super) fn merge_state(
     let end = history.get_finalized_height().next();
     let last_height = end.previous().max(get_last_height(&list_held_heights(&merged)?));
 
-    copied_bytes += proofs.merge_from(&source_proofs, end.0)?;
+    copied_bytes += proofs.merge_from(&source_proofs, end.0, is_checked)?;
     history.load_epochs(epochs)?;
     copied_bytes += write_seals(target, epochs.list_all_seals(), last_height)?;
-    copied_bytes += merged.log.merge_from(&history.log, end.0)?;
+    copied_bytes += merged.log.merge_from(&history.log, end.0, is_checked)?;
     merge_pruned_heights(&history, &merged, last_height)?;
     // After the pruned heights were read, because a prune writes their pages first.
     copied_bytes += merge_own_log(source, target, last_height)?;

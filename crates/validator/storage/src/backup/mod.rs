@@ -13,6 +13,7 @@ mod merge;
 
 use std::ops::Range;
 use std::path::Path;
+use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use itertools::Itertools;
@@ -22,9 +23,10 @@ use silverbrook_types::{EpochHistory, Height, SealError};
 
 pub use self::inspection::BackupDefect;
 use self::inspection::Inspection;
-use self::manifest::{Manifest, list_file_defects, start_update};
+use self::manifest::{Manifest, list_file_defects, list_history_files, start_update};
 use self::merge::{merge_state, remove_state_above};
 use crate::blobs::read_aggregate_height;
+use crate::checked_files::CheckedFiles;
 use crate::disk::{Directory, DirectoryLock};
 use crate::epochs::read_seals;
 use crate::error::tolerate_loss;
@@ -64,11 +66,13 @@ pub struct BackupSummary {
 }
 
 /// Adds to `backup_directory`, which is new, empty or an earlier backup, what `data_directory` has
-/// and it lacks or has damaged. It fails afterwards if a defect remains.
+/// and it lacks or has damaged. It fails afterwards if a defect remains. It does not read the
+/// unchanged history that it has found intact within `max_check_age`.
 pub fn create_backup(
     data_directory: &Path,
     epochs: &EpochHistory,
     backup_directory: &Path,
+    max_check_age: Duration,
 ) -> Result<BackupSummary> {
     let genesis_root = epochs.genesis_root();
     let source = Directory::new(data_directory, genesis_root);
@@ -86,10 +90,13 @@ pub fn create_backup(
     let is_update = read_backup_state(&target)? != Some(BackupState::Incomplete);
     let _lock = target.lock()?;
     start_update(&target, || prepare_update(&history, &target, epochs))?;
-    let irreplaceable =
-        Manifest::read(&target)?.unwrap_or_default().prepare_repair(&source, &target)?;
+    let checked = CheckedFiles::take_record(&target, max_check_age)?;
+    let mut manifest = Manifest::read(&target)?.unwrap_or_default();
+    let known = manifest.take_checked(&target, &checked);
+    let irreplaceable = manifest.prepare_repair(&source, &target)?;
 
-    let merged = merge_state(&source, &target, epochs, History::open_read_only)?;
+    let is_checked = |path: &Path| checked.contains(path);
+    let merged = merge_state(&source, &target, epochs, History::open_read_only, &is_checked)?;
     let held = list_held_heights(&merged.target)?;
     let damaged =
         get_last_height(&held).next().0..get_last_height(&merged.source.list_held()).next().0;
@@ -101,7 +108,9 @@ pub fn create_backup(
     write_value(&target, HEIGHTS_NAME, &recorded.iter().collect_vec())?;
     let inspection = Inspection::new(merged.target, expected)?;
     inspection.remove_obsolete_snapshots()?;
-    inspection.check_backup(epochs, irreplaceable.write_with_current_files(&target)?)?;
+    let file_defects = irreplaceable.write_with_current_files(&target, (&known, &checked))?;
+    inspection.check_backup(epochs, file_defects)?;
+    checked.write_record(list_history_files(&target)?.iter())?;
     merged.source.log.check_tail().map(|()| inspection.summarize(merged.copied_bytes))
 }
 
@@ -131,7 +140,7 @@ pub fn restore_backup(
     let (source, _source_lock) = open_backup(backup_directory, epochs)?;
     let target = Directory::new(data_directory, epochs.genesis_root());
     let _lock = start_restore(&source, &target, epochs)?;
-    let merged = merge_state(&source, &target, epochs, open_usable_history)?;
+    let merged = merge_state(&source, &target, epochs, open_usable_history, &|_| false)?;
     defer_pruning(&target)?;
     let inspection = Inspection::new(merged.target, list_expected_heights(&merged.source)?)?;
     let lost_files = Manifest::read(&source)?.unwrap_or_default().compare_permanent_files(&source);

@@ -1,10 +1,12 @@
 //! Creating, repairing and restoring backups.
 
 mod faults;
+mod incremental;
 mod manifests;
 
 use std::fs;
 use std::path::Path;
+use std::time::Duration;
 
 use silverbrook_types::*;
 use tempfile::TempDir;
@@ -15,6 +17,11 @@ use super::validator::{PRUNE_ALL, Validator};
 use crate::frame::write_value;
 use crate::quotas::QUOTAS_NAME;
 use crate::*;
+
+/// Rereads the whole backup.
+pub fn create_backup(data: &Path, epochs: &EpochHistory, backup: &Path) -> Result<BackupSummary> {
+    crate::create_backup(data, epochs, backup, Duration::ZERO)
+}
 
 pub fn update_backup(ledger: &Ledger, source: &Validator, backup: &Path) -> Result<BackupSummary> {
     create_backup(source.directory.path(), &ledger.epochs, backup)

@@ -3,12 +3,13 @@
 
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use itertools::Itertools;
 use silverbrook_types::*;
 use tempfile::TempDir;
 
-use super::backups::{convert_backup_to_format_4, update_backup};
+use super::backups::{convert_backup_to_format_4, create_backup, update_backup};
 use super::fixture::*;
 use super::queries::{check_statement, create_query};
 use super::validator::{PRUNE_ALL, Validator};
@@ -217,7 +218,7 @@ fn damaged_archive_directory_fails_its_export_or_holds_every_height() {
     let (source, epochs) = (Validator::new(&ledger, 1..21, 10), &ledger.epochs);
     let export = |archives: &Path| {
         extend_archives(source.directory.path(), epochs, archives, IGNORE_PROGRESS)?;
-        check_archive_checksums(archives, epochs, IGNORE_PROGRESS)
+        check_archive_checksums(archives, epochs, Duration::ZERO, IGNORE_PROGRESS)
     };
     export(source.archives.path()).unwrap();
     ledger.finalize(&source.storage, 21..=LAST_HEIGHT);

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use silverbrook_recovery::{ApprovalTerms, ApprovedRestart};
 use silverbrook_types::*;
 
+use super::backups::create_backup;
 use super::faults::run_with_fault;
 use super::fixture::*;
 use super::scan::repair::damage_height;
@@ -16,7 +17,7 @@ use crate::frame::{FrameWriter, write_value};
 use crate::voting_log::LOG_NAME;
 use crate::{
     ApprovalEvidence, LockedDirectory, Result, StorageError, StoredLedger, VotingBan,
-    VotingIdentity, create_backup, extend_archives, list_archives, verify_archive,
+    VotingIdentity, extend_archives, list_archives, verify_archive,
 };
 
 const VALIDATOR: ValidatorIndex = ValidatorIndex(0);

@@ -10,7 +10,7 @@ use tempfile::TempDir;
 use crate::disk::Directory;
 use crate::frame::FrameWriter;
 use crate::history::History;
-use crate::tests::backups::{restore_defective, restore_heights, update_backup};
+use crate::tests::backups::{create_backup, restore_defective, restore_heights, update_backup};
 use crate::tests::faults::run_with_fault;
 use crate::tests::fixture::*;
 use crate::tests::scan::repair::damage_height;
