@@ -148,3 +148,45 @@ fn archivist_whose_volume_hangs_withdraws_its_claim_and_blocks_the_removal_of_an
     expect_refusal(&workspace, "--remove-member 0", "archivist 1 has no verified archives");
     workspace.expect_json(0, &format!("change apply change.json {CLUSTER} --accept-history-loss"));
 }
+
+#[test]
+fn wiped_validator_is_ready_once_the_archivists_hold_the_old_heights_that_it_lacks() {
+    let workspace = Workspace::new();
+    let old_height = age_history(&workspace, 2);
+    for index in 0..3 {
+        configure_storage(&workspace, index, true);
+        initialize_archives(&workspace, index);
+        // No archivist prunes, so the heights that they lose below stay a gap.
+        let path = format!("net/validator-{index}/node.toml");
+        workspace.write_file(&path, workspace.read_file(&path).replace("max_history_days = 0", ""));
+    }
+    configure_storage(&workspace, 3, false);
+    let _machine = lock_machine();
+    let mut devnet = workspace.start_devnet("--accounts 8");
+    (0..2).for_each(|_| advance_aggregate(&workspace, &devnet, &[0, 1, 2]));
+    devnet.kill_validators(&[3]);
+    fs::remove_dir_all(devnet.get_field(3, "data_dir")).unwrap();
+    for index in 0..3 {
+        let export = format!("history export --config net/validator-{index}/node.toml");
+        workspace.expect_json(0, &format!("{export} --output archives-{index}"));
+        let segments = fs::read_dir(format!("{}/history", devnet.get_field(index, "data_dir")));
+        fs::remove_file(segments.unwrap().map(|entry| entry.unwrap().path()).min().unwrap())
+            .unwrap();
+    }
+    devnet.restart_validator(&workspace, 3);
+    let wait_for_gap = |expected_code| {
+        wait_until("the validator lacks only old heights", || {
+            let output = workspace.run_command("status --cluster net --validator 3");
+            let status = output.stdout.parse::<Value>().unwrap_or_default();
+            let last_height = status["history_gap"]["last"].as_u64();
+            last_height.is_some_and(|height| height < old_height)
+                && status["can_vote"] == true
+                && output.code == expected_code
+        })
+    };
+    wait_for_gap(1);
+    apply_change(&workspace, ADD_THREE);
+    wait_for_gap(0);
+    fs::rename(workspace.get_path("archives-0"), workspace.get_path("unmounted")).unwrap();
+    wait_for_gap(1);
+}
