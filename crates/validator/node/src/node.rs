@@ -3,7 +3,8 @@
 use std::net::SocketAddr;
 use std::num::NonZeroU32;
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant};
 
 use silverbrook_audit::{AuditError, Bundle};
@@ -62,6 +63,7 @@ pub fn run_node(mut config: NodeConfig, config_path: &Path) -> Result<(), NodeEr
     // Before the start, which can take seconds, because the default action ends the process.
     let hangup = runtime.block_on(async { signal(SignalKind::hangup()) });
     let mut hangup = hangup.map_err(describe_error)?;
+    exit_on_termination_during_start().map_err(describe_error)?;
     let mut node = start_node(&config)?;
     crate::memory::configure_allocator();
     warn_about_slow_start();
@@ -71,6 +73,7 @@ pub fn run_node(mut config: NodeConfig, config_path: &Path) -> Result<(), NodeEr
     let mut interrupt = handle_signal(SignalKind::interrupt())?;
     let (mut terminate, _file_size) =
         (handle_signal(SignalKind::terminate())?, handle_signal(file_size)?);
+    IS_STARTING.store(false, Ordering::SeqCst);
     loop {
         let reload_on_hangup = async {
             while hangup.recv().await.is_some() {
@@ -97,6 +100,19 @@ pub fn run_node(mut config: NodeConfig, config_path: &Path) -> Result<(), NodeEr
         config = NodeConfig::load(config_path)?;
         node = start_node(&config)?;
     }
+}
+
+/// It stays set after a failed start, while the caller waits for a previous process to exit.
+static IS_STARTING: LazyLock<Arc<AtomicBool>> = LazyLock::new(Arc::default);
+
+/// Until [`IS_STARTING`] is cleared, SIGINT and SIGTERM end the process at once with exit code 0. A start
+/// can take long, and is as safe to interrupt as any crash.
+fn exit_on_termination_during_start() -> std::io::Result<()> {
+    IS_STARTING.store(true, Ordering::SeqCst);
+    for signal in [signal_hook::consts::SIGINT, signal_hook::consts::SIGTERM] {
+        signal_hook::flag::register_conditional_shutdown(signal, 0, IS_STARTING.clone())?;
+    }
+    Ok(())
 }
 
 fn start_node(config: &NodeConfig) -> Result<Node, NodeError> {

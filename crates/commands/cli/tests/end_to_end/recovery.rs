@@ -127,6 +127,20 @@ fn restarted_validator_waits_for_its_previous_process_to_exit() {
 }
 
 #[test]
+fn validator_that_is_still_starting_exits_with_0_on_sigterm_and_sigint() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let devnet = workspace.start_devnet("--accounts 8");
+    for signal in [Signal::TERM, Signal::INT] {
+        let mut successor = devnet.start_validator(&workspace, 0, &[]);
+        wait_until("the new process reports the conflict", || {
+            successor.read_log().contains("in use by another process")
+        });
+        successor.send_signal(signal);
+        assert_eq!(successor.wait_for_exit(), Some(0), "{signal:?}");
+    }
+}
+
+#[test]
 fn transfer_without_a_quorum_is_unknown_and_later_resolves_consistently() {
     let (_machine, workspace) = (lock_machine(), Workspace::new());
     let mut devnet = workspace.start_devnet("--accounts 8");
