@@ -2,6 +2,7 @@
 #![allow(clippy::unwrap_used)]
 
 mod assignments;
+mod batch_checks;
 mod broadcast;
 mod budgets;
 mod collectors;

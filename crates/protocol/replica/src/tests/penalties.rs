@@ -12,7 +12,7 @@ use crate::{Context, Message, Output, Replica};
 
 const PEER: ValidatorIndex = ValidatorIndex(1);
 
-fn create_context() -> Context {
+pub fn create_context() -> Context {
     let (committee, index, model) =
         (create_committee(4), ValidatorIndex(0), ProverModel::new(Circuit::V2));
     Context {
