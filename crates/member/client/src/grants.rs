@@ -81,7 +81,6 @@ impl Client {
         header: &FinalityHeader,
         timeout: Duration,
     ) -> Result<HashSet<AccountId>, ClientError> {
-        // Validators of earlier releases lack the route.
         if header.grant_root.is_none() {
             return Ok(HashSet::new());
         }

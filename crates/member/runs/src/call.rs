@@ -5,7 +5,6 @@
 
 use std::time::Duration;
 
-use itertools::Itertools;
 use silverbrook_submitter::{CallGuard, IdempotencyKey};
 use silverbrook_types::{Call, ContentDigest, KeyDigest, Lane, Reference, SignedRequest};
 use tokio::time::Instant;
@@ -14,7 +13,7 @@ use uuid::Uuid;
 use crate::error::Result;
 use crate::guard::{Attachment, create_call_guard};
 use crate::ledger::select_expiry_ms;
-use crate::matching::{Class, Matcher};
+use crate::matching::Class;
 use crate::programs::ProgramPayments;
 use crate::sender::{RequestEnd, Sender, is_key_used};
 use crate::{Doubt, Index, Ledger, LedgerTime, PaymentFile, PaymentRow, SavedCall, Turn};
@@ -193,16 +192,7 @@ impl<L: Ledger> CallChecker<'_, L> {
         if has_reference(file) {
             programs.read_new_payments(self.ledger, index, checked.height).await?;
         }
-        let matcher = Matcher {
-            file,
-            index: Some(index),
-            others: &programs.found,
-            is_included: &|_| true,
-            is_repeat: false,
-            timestamp_ms: checked.timestamp_ms,
-        };
-        let payments = file.payments.iter().collect_vec();
-        let matches = index.read_snapshot(|| matcher.find_matches(&payments))?;
+        let matches = programs.find_matches(index, false, checked)?;
         if !matches.is_empty() {
             return Err(Doubt::from_matching_call(index, &matches)?.into());
         }

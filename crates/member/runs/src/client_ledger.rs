@@ -26,7 +26,7 @@ const SEARCH_TIMEOUT: Duration = Duration::from_secs(3);
 pub struct ClientLedger {
     client: Client,
     signer: RequestSigner,
-    lanes: LaneReader,
+    rows: LaneReader,
     keys: LaneReader,
     history: HistoryReader,
     timeout: Duration,
@@ -40,9 +40,9 @@ impl ClientLedger {
         history: HistoryReader,
         timeout: Duration,
     ) -> Self {
-        let [lanes, keys] = [Lane::Rows, Lane::Keys]
+        let [rows, keys] = [Lane::Rows, Lane::Keys]
             .map(|lane| LaneReader::new(&client, signer.member(), lane).with_timeout(timeout));
-        Self { client, signer, lanes, keys, history, timeout }
+        Self { client, signer, rows, keys, history, timeout }
     }
 
     pub fn client(&self) -> &Client {
@@ -124,18 +124,12 @@ impl Ledger for ClientLedger {
 
     async fn read_lane(
         &self,
+        lane: Lane,
         after: Height,
         wait: Duration,
     ) -> Result<Page<KeyedRequest>, ClientError> {
-        read_kept_links(after, |start| self.lanes.read_page(start, wait)).await
-    }
-
-    async fn read_keys(
-        &self,
-        after: Height,
-        wait: Duration,
-    ) -> Result<Page<KeyedRequest>, ClientError> {
-        read_kept_links(after, |start| self.keys.read_page(start, wait)).await
+        let reader = if lane == Lane::Rows { &self.rows } else { &self.keys };
+        read_kept_links(after, |start| reader.read_page(start, wait)).await
     }
 
     async fn read_feed(
@@ -143,7 +137,7 @@ impl Ledger for ClientLedger {
         after: Height,
         limit: Option<usize>,
     ) -> Result<Page<FeedTransfer>, ClientError> {
-        let page = read_kept_links(after, |start| self.lanes.read_feed_page(start, limit)).await?;
+        let page = read_kept_links(after, |start| self.rows.read_feed_page(start, limit)).await?;
         if after.next() < page.first_lane_height {
             return self.read_release_1_feed(after, page.first_lane_height.previous()).await;
         }

@@ -10,7 +10,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use itertools::Itertools;
-use silverbrook_types::{Height, Outcome};
+use silverbrook_types::{Height, Lane, Outcome};
 
 use crate::call::{convert_to_file, has_reference};
 use crate::doubt::{MAX_LISTED_ROWS, describe_transfer};
@@ -124,7 +124,7 @@ async fn read_plan_heights(
         if height <= read_height || height > last {
             continue;
         }
-        let page = ledger.read_lane(height.previous(), Duration::ZERO).await?;
+        let page = ledger.read_lane(Lane::Rows, height.previous(), Duration::ZERO).await?;
         for link in &page.links {
             for request in &link.entries {
                 if let Some(Header::Opening { name, checkpoint, .. }) = Header::decode(request)
@@ -144,7 +144,7 @@ async fn read_plan_heights(
 /// The height through which the command that sent `saved` had checked it. `None` if it made no check or
 /// recorded none, or if `saved` is pruned.
 async fn read_call_height(ledger: &impl Ledger, saved: &SavedCall) -> Result<Option<Height>> {
-    let page = ledger.read_keys(saved.time.height.previous(), Duration::ZERO).await?;
+    let page = ledger.read_lane(Lane::Keys, saved.time.height.previous(), Duration::ZERO).await?;
     let requests = page.links.iter().take(1).flat_map(|link| &link.entries);
     let mut calls =
         requests.filter(|it| it.id == saved.request_id).flat_map(CheckedCall::decode_all);

@@ -5,7 +5,6 @@ use silverbrook_types::{Height, Transfer};
 
 use crate::error::Result;
 use crate::guard::create_file_guard;
-use crate::matching::Matcher;
 use crate::programs::ProgramPayments;
 use crate::{Index, Ledger, LedgerTime, PaymentFile, Turn};
 
@@ -30,25 +29,17 @@ pub async fn check_keyed_file(
     mut turn: Turn,
 ) -> Result<FileCheck> {
     let mut programs = ProgramPayments::new(file, is_visible);
-    let LedgerTime { height, timestamp_ms } = turn.wait_for_lock(ledger, index).await?;
+    let checked = turn.wait_for_lock(ledger, index).await?;
     if !is_repeat {
-        programs.read_new_payments(ledger, index, height).await?;
+        programs.read_new_payments(ledger, index, checked.height).await?;
     }
-    let matcher = Matcher {
-        file,
-        index: Some(index),
-        others: &programs.found,
-        is_included: &|saved| is_visible(&saved.transfer),
-        is_repeat,
-        timestamp_ms,
-    };
-    let matches = index.read_snapshot(|| matcher.find_matches(&Vec::from_iter(&file.payments)))?;
+    let matches = programs.find_matches(index, is_repeat, checked)?;
     let lines =
         matches.iter().map(|it| (file.rows[it.row_index].line_number, it.saved.time.height));
     Ok(FileCheck {
         matches: lines.collect(),
         gap: programs.find_gap(index)?.filter(|_| !is_repeat),
-        guard: create_file_guard(file, height, turn.get_reservation()),
+        guard: create_file_guard(file, checked.height, turn.get_reservation()),
         turn,
     })
 }

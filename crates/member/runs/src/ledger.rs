@@ -60,11 +60,11 @@ pub(crate) async fn read_checked_requests(
     mut after: Height,
     wait: Duration,
 ) -> Result<CheckedPage, ClientError> {
-    let mut rows = ledger.read_lane(after, wait).await?;
+    let mut rows = ledger.read_lane(Lane::Rows, after, wait).await?;
     let (mut keys_gap, mut has_links) = (None, !rows.links.is_empty());
     let last = ledger.find_rules_1_end().map_or(rows.end.height, |end| end.min(rows.end.height));
     while after < last {
-        let page = ledger.read_keys(after, Duration::ZERO).await?;
+        let page = ledger.read_lane(Lane::Keys, after, Duration::ZERO).await?;
         for mut link in page.links.into_iter().filter(|link| link.height <= last) {
             has_links = true;
             link.entries.retain(|request| {
@@ -117,16 +117,10 @@ pub trait Ledger {
         stored: Option<EpochId>,
     ) -> Result<Option<Height>, ClientError>;
 
-    /// Reads the lane `rows` above `after`, and waits up to `wait` for a link.
+    /// Reads `lane` above `after`, and waits up to `wait` for a link.
     async fn read_lane(
         &self,
-        after: Height,
-        wait: Duration,
-    ) -> Result<Page<KeyedRequest>, ClientError>;
-
-    /// The same for the lane `keys`.
-    async fn read_keys(
-        &self,
+        lane: Lane,
         after: Height,
         wait: Duration,
     ) -> Result<Page<KeyedRequest>, ClientError>;

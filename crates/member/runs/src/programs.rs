@@ -9,12 +9,14 @@ use std::time::Duration;
 
 use itertools::Itertools;
 use silverbrook_api::{MAX_MATCHES_PER_QUERY, MAX_PAYMENT_QUERIES, PaymentQuery, PaymentSearch};
-use silverbrook_types::{Height, Reference, RequestId, Transfer};
+use silverbrook_types::{Height, Lane, Reference, RequestId, Transfer};
 
 use crate::error::Result;
 use crate::fingerprint::Fingerprint;
 use crate::index::Progress;
-use crate::matching::{AMOUNT_WINDOW_MS, Class, Rule, TransferSet, iterate_queries};
+use crate::matching::{
+    AMOUNT_WINDOW_MS, Class, Match, Matcher, Rule, TransferSet, iterate_queries,
+};
 use crate::record::{SavedTransfer, Source};
 use crate::{Index, Ledger, LedgerTime, PaymentFile};
 
@@ -66,6 +68,24 @@ impl<'a> ProgramPayments<'a> {
             fingerprints
         });
         fingerprints.get(&fingerprint).is_some_and(|flags| flags[class as usize])
+    }
+
+    /// Compares the whole file with the visible payments among these and those of `index`, at the time `checked`.
+    pub fn find_matches(
+        &self,
+        index: &Index,
+        is_repeat: bool,
+        checked: LedgerTime,
+    ) -> Result<Vec<Match>> {
+        let matcher = Matcher {
+            file: self.file,
+            index: Some(index),
+            others: &self.found,
+            is_included: &|saved| (self.is_visible)(&saved.transfer),
+            is_repeat,
+            timestamp_ms: checked.timestamp_ms,
+        };
+        index.read_snapshot(|| matcher.find_matches(&Vec::from_iter(&self.file.payments)))
     }
 
     /// The end of the pruned history that neither these payments nor `index` cover.
@@ -241,7 +261,7 @@ impl KeyedRequests {
         id: RequestId,
     ) -> Result<bool> {
         while self.end < height {
-            let page = ledger.read_keys(height.previous(), Duration::ZERO).await?;
+            let page = ledger.read_lane(Lane::Keys, height.previous(), Duration::ZERO).await?;
             let links = page.links.iter();
             let requests =
                 links.flat_map(|link| link.entries.iter().map(|it| (link.height, it.id)));

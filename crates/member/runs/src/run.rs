@@ -386,7 +386,7 @@ impl<L: Ledger> RunPayment<'_, L> {
         if self.options.intent.is_repeat {
             return Ok(false);
         }
-        let keys = self.ledger.read_keys(self.programs.height, Duration::ZERO).await?;
+        let keys = self.ledger.read_lane(Lane::Keys, self.programs.height, Duration::ZERO).await?;
         if keys.links.is_empty() {
             return Ok(false);
         }

@@ -254,7 +254,7 @@ pub(crate) async fn is_key_used(
     last: Height,
 ) -> Result<bool, ClientError> {
     while after < last {
-        let page = ledger.read_keys(after, Duration::ZERO).await?;
+        let page = ledger.read_lane(Lane::Keys, after, Duration::ZERO).await?;
         let requests =
             page.links.iter().filter(|link| link.height <= last).flat_map(|link| &link.entries);
         if page.gap.is_some() || requests.flat_map(|it| &it.calls).any(|call| call.key == key) {
@@ -273,7 +273,7 @@ async fn read_next_page(
 ) -> Result<CheckedPage, ClientError> {
     let mut wait = POLL_WAIT;
     if lane == Lane::Keys && ledger.find_rules_1_end().is_none() {
-        ledger.read_keys(checked.height, std::mem::take(&mut wait)).await?;
+        ledger.read_lane(Lane::Keys, checked.height, std::mem::take(&mut wait)).await?;
     }
     read_checked_requests(ledger, checked.height, wait).await
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use itertools::Itertools;
 use rusqlite::TransactionBehavior;
 use silverbrook_client::EpochId;
-use silverbrook_types::{Height, KeyDigest};
+use silverbrook_types::{Height, KeyDigest, Lane};
 
 use super::integrity::{decode_value, encode_value};
 use super::runs::StoredRun;
@@ -99,8 +99,8 @@ impl Index {
         let (gap, start) = (self.find_gap()?, self.read_progress()?.gap_start);
         if gap.is_none()
             || ledger.read_feed(start, Some(1)).await?.gap.is_some()
-            || ledger.read_lane(start, Duration::ZERO).await?.gap.is_some()
-            || ledger.read_keys(start, Duration::ZERO).await?.gap.is_some()
+            || ledger.read_lane(Lane::Rows, start, Duration::ZERO).await?.gap.is_some()
+            || ledger.read_lane(Lane::Keys, start, Duration::ZERO).await?.gap.is_some()
         {
             return Ok(());
         }
@@ -182,7 +182,7 @@ impl Update<'_> {
 
 /// The last height, from `after` on, through which the member's payments cannot be read again.
 async fn find_pruned_height(ledger: &impl Ledger, after: Height) -> Result<Height> {
-    if ledger.read_lane(after, Duration::ZERO).await?.end.height <= after {
+    if ledger.read_lane(Lane::Rows, after, Duration::ZERO).await?.end.height <= after {
         return Ok(after);
     }
     Ok(ledger.read_feed(after, Some(1)).await?.gap.map_or(after, |gap| gap.height))

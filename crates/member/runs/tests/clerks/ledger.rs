@@ -283,23 +283,18 @@ impl Ledger for MockLedger {
 
     async fn read_lane(
         &self,
+        lane: Lane,
         after: Height,
         wait: Duration,
     ) -> Result<Page<KeyedRequest>, ClientError> {
         sleep(wait.min(BATCH_INTERVAL)).await;
+        if lane == Lane::Keys {
+            self.delay_response().await;
+            return Ok(self.state.borrow_mut().read_page(|state| &state.keys, after, usize::MAX));
+        }
         let page = self.state.borrow_mut().read_page(|state| &state.lane, after, usize::MAX);
         self.delay_response().await;
         Ok(page)
-    }
-
-    async fn read_keys(
-        &self,
-        after: Height,
-        wait: Duration,
-    ) -> Result<Page<KeyedRequest>, ClientError> {
-        sleep(wait.min(BATCH_INTERVAL)).await;
-        self.delay_response().await;
-        Ok(self.state.borrow_mut().read_page(|state| &state.keys, after, usize::MAX))
     }
 
     async fn read_feed(
