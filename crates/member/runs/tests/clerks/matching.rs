@@ -176,3 +176,21 @@ async fn many_checked_payments_hide_no_older_payment_of_a_program() {
     }
     host.expect_rows("a", "0,3,5,Rent,rent_20", Err("a gateway or another program")).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn rows_with_one_payee_and_amount_are_not_compared_pairwise() {
+    const ROW_COUNT: usize = 500;
+    let format_rows = |second| {
+        let rows = (0..ROW_COUNT).map(|it| format!("0,3,5,2027-01-09 15:30:{second}.{it:03}7"));
+        Vec::from_iter(rows).join("\n")
+    };
+    let (host, comparison_count) = (Host::new(), std::cell::Cell::new(0));
+    host.expect_rows("a", &format_rows(10), Ok(ROW_COUNT)).await;
+    // Hiding every payment makes each search visit all of its candidates.
+    let is_visible = |_: &_| {
+        comparison_count.update(|count| count + 1);
+        false
+    };
+    assert!(host.post_file(&format_file(&format_rows(20)), &is_visible).await);
+    assert_eq!(comparison_count.get(), ROW_COUNT);
+}
