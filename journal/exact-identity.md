@@ -50,6 +50,9 @@ The disaster test then failed for seeds 4 and 5. The index had recorded nothing 
 validator on a pruned ledger stopped a host that had missed nothing. Ignoring that gap would pay a program's invoice again, and storing those payments would
 make the index grow with them. So the index records the height through which the feed has none. A member with such a pruned payment still needs its validator.
 
+Ported to the crate of d8d52e02, the property test fails on 275 of 400 seeds: 254 pay an invoice twice, and 21 report an unpaid one as paid. The port has only files and commands
+without a key, and follows no advice, because that release had the rest outside the crate.
+
 ## Three gaps in the first version
 
 Model-made tests on a devnet found these. Each was an exception to the rule, so each fix removes the exception.

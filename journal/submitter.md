@@ -68,3 +68,17 @@ paid while the first request was held. `held_command_does_not_pay_a_key_that_a_g
 3. Requests as the caller's unit. A run decides which guards each request has, whereas `Submitter` groups calls itself.
 
 The smaller step is the reverse: make the sender of `member/runs` the shared core, with the follower's pages as its input, and keep grouping, budgets and refusals above it.
+
+**Not merged for format 5.** It would delete about 300 lines, and rewrite the code that decides whether a payment is signed again. Its other aim, a cost that follows the file,
+was met [without it](checked-payment-links.md).
+
+**Size.** The aim was 3,000 fewer lines in `crates/member`. These are the lines of `src/` at 2810da29, without unit tests:
+
+| Crate | d8d52e02 | Now | Largest changes |
+| --- | --- | --- | --- |
+| `runs`, `table` | 8,088 | 6,216 | The interpretation of texts is deleted |
+| `client`, `hedging` | 5,267 | 7,676 | Slow links and proxies, second receipts, grants, feed filters, timelines |
+| `submitter` | 3,862 | 4,845 | Concurrent budgets, the read barrier, refusals, deadlines |
+| `gateway` | 3,736 | 4,524 | Routes for grants, feeds and settlement; heights that never decrease |
+| `audit` | 900 | 1,117 | Grants, and resumed replays |
+| Total | 21,853 | 24,378 | |
