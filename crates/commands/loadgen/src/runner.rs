@@ -3,6 +3,7 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use indicatif::ProgressBar;
@@ -68,7 +69,7 @@ pub async fn send_transfers(
             drop(running);
         }
     };
-    let (mut milliseconds, mut max_send_delay) = (group_by_time(rows), Duration::ZERO);
+    let (mut milliseconds, max_delay_us) = (group_by_time(rows), Arc::<AtomicU64>::default());
     while let Some(mut rows) = milliseconds.recv().await {
         let scheduled_at = start + Duration::from_millis(rows[0].transfer.offset_ms.into());
         if Instant::now() < scheduled_at {
@@ -97,18 +98,27 @@ pub async fn send_transfers(
                     finish_group(&|_| RowStatus::Refused);
                     continue;
                 };
+                let max_delay_us = max_delay_us.clone();
                 tokio::spawn(async move {
-                    let completion = completion.await;
+                    let Ok(completion) = completion.await else {
+                        record_delay(&max_delay_us, scheduled_at);
+                        return finish_group(&|_| RowStatus::Refused);
+                    };
                     let latency = scheduled_at.elapsed();
                     finish_group(&|index| RowStatus::new(&completion, index, latency));
                 });
             }
         }
-        max_send_delay = max_send_delay.max(scheduled_at.elapsed());
+        record_delay(&max_delay_us, scheduled_at);
     }
     drop(running);
     _ = timeout(drain_timeout, finished.recv()).await;
-    (std::mem::take(&mut *recorder.lock()).into_samples(), max_send_delay)
+    let max_delay = Duration::from_micros(max_delay_us.load(Ordering::Relaxed));
+    (std::mem::take(&mut *recorder.lock()).into_samples(), max_delay)
+}
+
+fn record_delay(max_delay_us: &AtomicU64, scheduled_at: Instant) {
+    max_delay_us.fetch_max(scheduled_at.elapsed().as_micros() as u64, Ordering::Relaxed);
 }
 
 /// Reads `rows` on a thread of its own, and yields each millisecond's, sorted by member.

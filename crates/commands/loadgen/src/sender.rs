@@ -10,6 +10,9 @@ use tokio::sync::Semaphore;
 /// Bound on the transfers of one member and millisecond that enter the batcher together.
 const MAX_GROUP_LENGTH: usize = 64;
 
+/// After an error, nothing was sent.
+type PendingResult = Pin<Box<dyn Future<Output = Result<Completion, ClientError>> + Send>>;
+
 pub enum MemberSender {
     Batched(Batcher),
     /// Signs each transfer as a request of its own.
@@ -34,7 +37,7 @@ impl MemberSender {
     pub fn send_operations(
         &self,
         operations: Vec<Operation>,
-    ) -> Result<Pin<Box<dyn Future<Output = Completion> + Send>>, ClientError> {
+    ) -> Result<PendingResult, ClientError> {
         match self {
             Self::Batched(batcher) => {
                 Ok(Box::pin(batcher.enqueue_operations(operations)?.wait_for_completion()))
@@ -48,7 +51,7 @@ impl MemberSender {
                     let request = signer.sign_request(operations, config.expiry);
                     let request = request.expect("the operations and the expiry are valid");
                     // Boxed, so that a task which waits for a permit stays small.
-                    Box::pin(client.submit_request(request, config.timeout)).await
+                    Ok(Box::pin(client.submit_request(request, config.timeout)).await)
                 }))
             }
         }

@@ -43,7 +43,7 @@ async fn time_history(
     print_time("Batcher, calls of one transfer", async {
         let enqueue = |index| batcher.enqueue_operations(vec![create_transfer(account, index)]);
         for ticket in (0..count).map(enqueue).collect::<Vec<_>>() {
-            expect_applied(ticket?.wait_for_completion().await)?;
+            expect_applied(ticket?.wait_for_completion().await?)?;
         }
         Ok(count as usize)
     })

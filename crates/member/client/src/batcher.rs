@@ -24,6 +24,9 @@ pub struct BatcherConfig {
     pub timeout: Duration,
     /// Bound on operations that are queued or in flight. Each takes about 200 bytes.
     pub max_pending_operations: u32,
+    /// Operations of [`Batcher::enqueue_operations`] that are still unsent after this time are refused.
+    /// An outage of the ledger counts for at most 2 s of it.
+    pub max_queue_delay: Duration,
     /// Whether [`Batcher::enqueue_operations`] fails as soon as half a [`SendWindow`] is unsent. That halves
     /// the wait of an accepted operation under overload. It is off because it also refuses during a large
     /// burst or an outage, which a long queue outlasts (journal/leader-load.md).
@@ -47,12 +50,14 @@ pub struct Batcher {
 }
 
 /// The pending result of queued operations. Dropping it does not cancel them.
-pub struct Ticket(oneshot::Receiver<Completion>);
+pub struct Ticket(oneshot::Receiver<Result<Completion, ClientError>>);
 
 struct Entry {
     operations: Vec<Operation>,
     deadline_ms: Option<u64>,
-    result: oneshot::Sender<Completion>,
+    /// The window's service time at which it was queued. `None` if its caller waits without a limit.
+    queued_at: Option<Duration>,
+    result: oneshot::Sender<Result<Completion, ClientError>>,
     _capacity: OwnedSemaphorePermit,
 }
 
@@ -63,6 +68,7 @@ impl Default for BatcherConfig {
             expiry: DEFAULT_EXPIRY,
             timeout: DEFAULT_EXPIRY * 2,
             max_pending_operations: 1 << 19,
+            max_queue_delay: Duration::from_secs(5),
             sheds_load: false,
         }
     }
@@ -88,7 +94,8 @@ impl Batcher {
         config.max_pending_operations =
             config.max_pending_operations.max(MAX_REQUEST_OPERATIONS as u32);
         let (queue, entries) = mpsc::unbounded_channel();
-        let (window, unsent_count) = (SendWindow::new(&client), Arc::<AtomicUsize>::default());
+        let (window, unsent_count) =
+            (SendWindow::with_slow_start(&client), Arc::<AtomicUsize>::default());
         let flow = (window.clone(), unsent_count.clone());
         tokio::spawn(send_requests(client, signer.clone(), config, flow, entries));
         let capacity = Arc::new(Semaphore::new(config.max_pending_operations as usize));
@@ -118,11 +125,12 @@ impl Batcher {
         let operations = self.signer.check_operations(operations)?;
         let capacity = self.capacity.clone().acquire_many_owned(operations.len() as u32).await;
         let capacity = capacity.expect("the semaphore is never closed");
-        Ok(self.push_entry(operations, deadline_ms, capacity).wait_for_completion().await)
+        self.push_entry(operations, deadline_ms, None, capacity).wait_for_completion().await
     }
 
     /// Like [`Self::submit_operations`], but returns at once, and fails if the queue is full. While the
-    /// ledger is overloaded, the queue holds only what it saves of this member in a few seconds.
+    /// ledger is overloaded, the queue holds only what it saves of this member in a few seconds. What it
+    /// has accepted but cannot send within [`BatcherConfig::max_queue_delay`] fails through its [`Ticket`].
     pub fn enqueue_operations(&self, operations: Vec<Operation>) -> Result<Ticket, ClientError> {
         let operations = self.signer.check_operations(operations)?;
         let limit = match self.config.sheds_load {
@@ -134,28 +142,36 @@ impl Batcher {
         }
         let capacity = self.capacity.clone().try_acquire_many_owned(operations.len() as u32);
         let limit = self.config.max_pending_operations as usize;
-        Ok(self.push_entry(operations, None, capacity.map_err(|_| ClientError::QueueFull(limit))?))
+        let capacity = capacity.map_err(|_| ClientError::QueueFull(limit))?;
+        Ok(self.push_entry(operations, None, Some(self.window.get_service_time()), capacity))
     }
 
     fn push_entry(
         &self,
         operations: Vec<Operation>,
         deadline_ms: Option<u64>,
+        queued_at: Option<Duration>,
         capacity: OwnedSemaphorePermit,
     ) -> Ticket {
         let (result, ticket) = oneshot::channel();
         self.unsent_count.fetch_add(operations.len(), Ordering::Relaxed);
         // Sending fails only while the runtime shuts down.
-        _ = self.queue.send(Entry { operations, deadline_ms, result, _capacity: capacity });
+        _ = self.queue.send(Entry {
+            operations,
+            deadline_ms,
+            queued_at,
+            result,
+            _capacity: capacity,
+        });
         Ticket(ticket)
     }
 }
 
 impl Ticket {
-    /// Never completes if the batcher's runtime shuts down first.
-    pub async fn wait_for_completion(self) -> Completion {
+    /// After an error, nothing was sent. Never completes if the batcher's runtime shuts down first.
+    pub async fn wait_for_completion(self) -> Result<Completion, ClientError> {
         match self.0.await {
-            Ok(completion) => completion,
+            Ok(result) => result,
             Err(_) => std::future::pending().await,
         }
     }
@@ -170,11 +186,28 @@ async fn send_requests(
 ) {
     let mut groups = GroupReceiver::new(queue, &client, config.linger);
     let request_permits = Arc::new(Semaphore::new(MAX_REQUESTS_IN_FLIGHT));
+    let is_overdue = |entry: &Entry, service_time: Duration| {
+        entry
+            .queued_at
+            .is_some_and(|time| service_time.saturating_sub(time) > config.max_queue_delay)
+    };
+    let refuse_entry = |entry: Entry| {
+        unsent_count.fetch_sub(entry.operations.len(), Ordering::Relaxed);
+        _ = entry.result.send(Err(ClientError::QueueTimeout(config.max_queue_delay)));
+    };
     loop {
-        window.wait_for_capacity().await;
+        let refuse_oldest = |service_time| {
+            while let Some(entry) = groups.pop_front_if(|entry| is_overdue(entry, service_time)) {
+                refuse_entry(entry);
+            }
+        };
+        window.wait_with_observer(refuse_oldest).await;
         let permit = Arc::new(request_permits.clone().acquire_owned().await);
         let in_flight_count = MAX_REQUESTS_IN_FLIGHT - request_permits.available_permits();
-        let Some(entries) = groups.receive_group(in_flight_count).await else { return };
+        let Some(mut entries) = groups.receive_group(in_flight_count).await else { return };
+        // These have waited for the link, or behind an entry without a limit.
+        let service_time = window.get_service_time();
+        entries.extract_if(.., |entry| is_overdue(entry, service_time)).for_each(refuse_entry);
         // A request expires as a whole, so it has only entries with one deadline.
         let (now_ms, lifetime_ms) = (get_unix_time_ms(), config.expiry.as_millis() as u64);
         let get_deadline =
@@ -183,7 +216,9 @@ async fn send_requests(
             let operation_count = entries.iter().map(|entry| entry.operations.len()).sum();
             unsent_count.fetch_sub(operation_count, Ordering::Relaxed);
             if deadline_ms.is_some_and(|deadline_ms| deadline_ms < now_ms) {
-                entries.into_iter().for_each(|entry| _ = entry.result.send(Completion::Expired));
+                entries
+                    .into_iter()
+                    .for_each(|entry| _ = entry.result.send(Ok(Completion::Expired)));
                 continue;
             }
             let calls = (entries.iter())
@@ -213,6 +248,6 @@ fn report_completion(entries: Vec<Entry>, completion: &Completion) {
     for (call_index, entry) in entries.into_iter().enumerate() {
         let range = start..start + entry.operations.len();
         start = range.end;
-        _ = entry.result.send(completion.select_call(call_index, range));
+        _ = entry.result.send(Ok(completion.select_call(call_index, range)));
     }
 }

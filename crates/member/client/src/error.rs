@@ -42,6 +42,10 @@ pub enum ClientError {
     Request(#[from] RequestError),
     #[error("the limit of {0} pending operations is reached; nothing was sent, so retry later")]
     QueueFull(usize),
+    #[error(
+        "the operations waited over max_queue_delay, {0:.1?}; nothing was sent, so retry later"
+    )]
+    QueueTimeout(Duration),
     #[error("no verified response within {timeout:.1?}; {}", describe_last_error(.last_error))]
     Timeout { timeout: Duration, last_error: Option<(ValidatorIndex, CallError)> },
     #[error("validator {0}: {1}")]

@@ -25,7 +25,7 @@ pub struct GroupReceiver<T> {
     /// `None` follows the load.
     linger: Option<Duration>,
     next_close_at: Instant,
-    /// The entry that did not fit into the previous group.
+    /// The oldest entry, if it has left `queue` but is in no group yet.
     overflow: Option<T>,
 }
 
@@ -72,6 +72,12 @@ impl<T: AsRef<[Operation]>> GroupReceiver<T> {
         let linger = linger.max(LINGER_PER_REQUEST_IN_FLIGHT * in_flight_count as u32);
         self.next_close_at = Instant::now() + linger;
         Some(group)
+    }
+
+    /// Removes the oldest entry if it satisfies `predicate`.
+    pub(crate) fn pop_front_if(&mut self, predicate: impl FnOnce(&mut T) -> bool) -> Option<T> {
+        self.overflow = self.overflow.take().or_else(|| self.queue.try_recv().ok());
+        self.overflow.take_if(predicate)
     }
 
     async fn receive_before_close(&mut self) -> Option<T> {

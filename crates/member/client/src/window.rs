@@ -17,6 +17,8 @@ use crate::Client;
 
 /// The window of a member that was idle: a second's worth at 65,000 operations a second.
 const BASE_OPERATIONS: usize = 4 * MAX_BATCH_OPERATIONS;
+/// The least allowance of a window with slow start, outside a standing backlog.
+const INITIAL_OPERATIONS: usize = MAX_BATCH_OPERATIONS;
 /// The allowance during a standing backlog.
 const BACKLOG_OPERATIONS: usize = 2 * MAX_REQUEST_OPERATIONS;
 /// The period is this, or the ledger's expected latency if that is longer.
@@ -42,6 +44,10 @@ struct Usage {
     /// Since when every completion has found more in flight than one period saves.
     excess_since: Option<Instant>,
     backlog_until: Option<Instant>,
+    /// With slow start, the highest `saved_count` since the last standing backlog.
+    peak_saved_count: Option<usize>,
+    /// The time of the last saved request, and the service time then.
+    last_service: Option<(Instant, Duration)>,
 }
 
 impl SendWindow {
@@ -49,8 +55,32 @@ impl SendWindow {
         Self { client: client.clone(), usage: watch::Sender::default() }
     }
 
+    /// For a sender with a queue. The allowance is what the ledger has shown that it saves in a period,
+    /// because an operation in flight can no longer be refused.
+    pub(crate) fn with_slow_start(client: &Client) -> Self {
+        let usage = Usage { peak_saved_count: Some(0), ..Usage::default() };
+        Self { client: client.clone(), usage: watch::Sender::new(usage) }
+    }
+
     pub async fn wait_for_capacity(&self) {
-        _ = self.usage.subscribe().wait_for(|usage| usage.has_capacity(Instant::now())).await;
+        self.wait_with_observer(|_| {}).await;
+    }
+
+    /// Waits for capacity. Passes the service time to `observe` at the start, and after each completion.
+    pub(crate) async fn wait_with_observer(&self, mut observe: impl FnMut(Duration)) {
+        let mut changes = self.usage.subscribe();
+        loop {
+            observe(self.get_service_time());
+            if self.has_capacity() {
+                return;
+            }
+            _ = changes.changed().await;
+        }
+    }
+
+    /// A clock that runs while the ledger saves the member's operations. An outage stops it.
+    pub(crate) fn get_service_time(&self) -> Duration {
+        self.usage.borrow().get_service_time(Instant::now())
     }
 
     pub fn has_capacity(&self) -> bool {
@@ -86,13 +116,22 @@ impl Usage {
     }
 
     fn get_size(&self, now: Instant) -> usize {
-        let allowance = if self.has_backlog(now) { BACKLOG_OPERATIONS } else { BASE_OPERATIONS };
+        let allowance = match self.peak_saved_count {
+            _ if self.has_backlog(now) => BACKLOG_OPERATIONS,
+            Some(count) => count.clamp(INITIAL_OPERATIONS, BASE_OPERATIONS),
+            None => BASE_OPERATIONS,
+        };
         let expired = self.saved.iter().take_while(|(time, _)| now - *time >= self.period);
         allowance + self.saved_count - expired.map(|(_, count)| count).sum::<usize>()
     }
 
     fn get_queue_limit(&self, now: Instant) -> Option<usize> {
         self.has_backlog(now).then(|| QUEUED_WINDOW_COUNT * self.get_size(now))
+    }
+
+    fn get_service_time(&self, now: Instant) -> Duration {
+        (self.last_service)
+            .map_or(Duration::ZERO, |(saved_at, time)| time + (now - saved_at).min(MIN_PERIOD))
     }
 
     fn has_backlog(&self, now: Instant) -> bool {
@@ -114,6 +153,11 @@ impl Usage {
         if is_saved {
             self.saved.push_back((now, count));
             self.saved_count += count;
+            self.last_service = Some((now, self.get_service_time(now)));
+        }
+        let has_backlog = self.has_backlog(now);
+        if let Some(peak) = &mut self.peak_saved_count {
+            *peak = self.saved_count.max(if has_backlog { 0 } else { *peak });
         }
         self.excess_since.take_if(|_| self.in_flight_count == 0);
     }
@@ -153,6 +197,38 @@ mod tests {
         }
         assert_eq!(usage.get_size(now + MIN_PERIOD * BACKLOG_PERIOD_COUNT), BASE_OPERATIONS);
         assert_eq!(usage.get_queue_limit(now + MIN_PERIOD * BACKLOG_PERIOD_COUNT), None);
+    }
+
+    #[test]
+    fn slow_start_allows_what_one_period_has_saved_until_a_backlog_shows_less() {
+        let (mut usage, mut now) =
+            (Usage { peak_saved_count: Some(0), ..Usage::default() }, Instant::now());
+        let idle_time = MIN_PERIOD * BACKLOG_PERIOD_COUNT;
+        assert_eq!(usage.get_size(now), INITIAL_OPERATIONS);
+        for (count, expected) in [(40_000, 40_000), (10, 40_000), (99_000, BASE_OPERATIONS)] {
+            usage.in_flight_count = count;
+            usage.record_completed(now, MIN_PERIOD, count, true);
+            now += idle_time;
+            assert_eq!(usage.get_size(now), expected);
+        }
+        usage.in_flight_count = 20 * REQUEST;
+        while usage.in_flight_count > 0 {
+            now += Duration::from_millis(500);
+            usage.record_completed(now, MIN_PERIOD, REQUEST, true);
+        }
+        assert_eq!(usage.get_size(now + idle_time), INITIAL_OPERATIONS);
+    }
+
+    #[test]
+    fn outage_adds_one_period_to_the_service_time() {
+        let (mut usage, start) = (Usage { in_flight_count: 4, ..Usage::default() }, Instant::now());
+        for (second, is_saved, expected) in
+            [(9, true, 0), (10, true, 1), (40, false, 3), (70, true, 3)]
+        {
+            let now = start + Duration::from_secs(second);
+            usage.record_completed(now, MIN_PERIOD, 1, is_saved);
+            assert_eq!(usage.get_service_time(now), Duration::from_secs(expected));
+        }
     }
 
     #[test]

@@ -79,6 +79,9 @@ pub struct Arguments {
     /// Refuse a transfer whenever its member has a backlog, and not only under a lasting overload
     #[arg(long, conflicts_with = "unbatched")]
     shed_load: bool,
+    /// Refuse a transfer that is still unsent after this time. An outage counts for at most 2 s [default: 5]
+    #[arg(long, value_name = "SECONDS", value_parser = parse_seconds, conflicts_with = "unbatched")]
+    max_queue_delay: Option<Duration>,
     /// Start a gateway for this member, and post 7 in 8 of its transfers there
     #[arg(long, value_name = "MEMBER")]
     gateway: Option<MemberIndex>,
@@ -293,6 +296,9 @@ impl Arguments {
             expiry: REQUEST_EXPIRY,
             timeout: duration + self.timeout,
             max_pending_operations: MAX_PENDING_OPERATIONS,
+            max_queue_delay: self
+                .max_queue_delay
+                .unwrap_or(BatcherConfig::default().max_queue_delay),
             sheds_load: self.shed_load,
         };
         let permits = Arc::new(Semaphore::new(MAX_UNBATCHED_IN_FLIGHT));

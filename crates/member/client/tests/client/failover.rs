@@ -284,7 +284,7 @@ async fn batcher_fills_requests_without_splitting_linked_groups() {
     let tickets: Vec<_> =
         (0..700).map(|i| batcher.enqueue_operations(create_group(i)).unwrap()).collect();
     for (index, ticket) in (0..).zip(tickets) {
-        let saved = expect_saved(ticket.wait_for_completion().await);
+        let saved = expect_saved(ticket.wait_for_completion().await.unwrap());
         let rejected = [Outcome::LinkedFailed, Outcome::LinkedFailed, Outcome::InsufficientFunds];
         assert_eq!(saved.operations(), create_group(index));
         assert_eq!(saved.outcomes(), if index % 2 == 0 { [Outcome::Applied; 3] } else { rejected });
@@ -339,7 +339,46 @@ async fn batcher_that_sheds_load_refuses_once_half_a_window_is_unsent() {
     // The batcher's task does not run before this one yields.
     let enqueue = || batcher.enqueue_operations(vec![create_transfer(1, false); 1024]).ok();
     let accepted_count = std::iter::from_fn(enqueue).count();
-    assert_eq!(accepted_count * 1024, SendWindow::new(&client).get_size() / 2);
+    assert_eq!(accepted_count * 1024, limits::MAX_BATCH_OPERATIONS / 2);
+}
+
+/// Enqueues `request_count` full requests at once.
+fn enqueue_burst(batcher: &Batcher, request_count: usize) -> Vec<Ticket> {
+    let enqueue = |_| batcher.enqueue_operations(vec![create_transfer(1, false); 1024]).unwrap();
+    (0..request_count).map(enqueue).collect()
+}
+
+#[tokio::test]
+async fn batcher_refuses_what_it_cannot_send_in_time_and_never_sends_it() {
+    let (ledger, client, signer) = start_ledger([Backlogged; 4]).await;
+    let max_queue_delay = Duration::from_millis(500);
+    let config = BatcherConfig { max_queue_delay, ..BatcherConfig::default() };
+    let batcher = Batcher::new(&client, signer, config).unwrap();
+    let tickets = enqueue_burst(&batcher, 200);
+    let unlimited = batcher.submit_operations(vec![Operation::OpenAccount]);
+    let results = join_all(tickets.into_iter().map(Ticket::wait_for_completion));
+    let (results, unlimited) = tokio::join!(results, unlimited);
+    expect_saved(unlimited.unwrap());
+    let (saved, refused) = results.split_at(results.partition_point(Result::is_ok));
+    // The first window, and two requests for each that is saved within `max_queue_delay`.
+    assert!((16..=40).contains(&saved.len()), "{} were sent", saved.len());
+    assert!(saved.iter().all(|result| matches!(result, Ok(Completion::Saved(_)))));
+    assert!(refused.iter().all(|result| matches!(result, Err(ClientError::QueueTimeout(_)))));
+    assert_eq!(ledger.records.lock().executed.len(), saved.len() + 1);
+    // The refused operations no longer count against the queue.
+    expect_saved(enqueue_burst(&batcher, 1).remove(0).wait_for_completion().await.unwrap());
+}
+
+#[tokio::test]
+async fn batcher_saves_a_whole_control_cycle_that_an_outage_delays() {
+    let (ledger, client, signer) = start_ledger([NotReady; 4]).await;
+    let config = BatcherConfig::default();
+    let tickets = enqueue_burst(&Batcher::new(&client, signer, config).unwrap(), 118);
+    tokio::time::sleep(config.max_queue_delay + Duration::from_millis(500)).await;
+    ledger.records.lock().behaviours = [Honest; 4];
+    for ticket in tickets {
+        expect_saved(ticket.wait_for_completion().await.unwrap());
+    }
 }
 
 /// Submits `request_count` full requests. Returns how many reached each validator.
@@ -450,7 +489,7 @@ async fn proof_files_verify_offline_and_no_altered_byte_changes_their_claim() {
     let batcher = Batcher::new(&client, signer, BatcherConfig::default()).unwrap();
     let [_, ticket, _] =
         [6, 7, 8].map(|amount| batcher.enqueue_operations(vec![create_transfer(amount, false)]));
-    let shared = expect_saved(ticket.unwrap().wait_for_completion().await);
+    let shared = expect_saved(ticket.unwrap().wait_for_completion().await.unwrap());
     assert_eq!(shared.receipt().request().operations.len(), 3);
     let root = ledger.genesis.compute_root();
     let verify_bytes = |bytes: &[u8], root| {
