@@ -15,7 +15,7 @@ const CALLER_COUNT: u64 = 16;
 #[ignore = "needs the Debian package haproxy"]
 fn restart_of_each_gateway_under_load_fails_no_call() {
     let (_machine, workspace) = (lock_machine(), Workspace::new());
-    let _devnet = workspace.start_devnet("--accounts 8");
+    let devnet = workspace.start_devnet("--accounts 8");
     let identity = rcgen::generate_simple_self_signed(["127.0.0.1".to_owned()]).unwrap();
     let (certificate, key) = (identity.cert.pem(), identity.signing_key.serialize_pem());
     workspace.write_file("gateways-ca.pem", &certificate);
@@ -98,4 +98,10 @@ fn restart_of_each_gateway_under_load_fails_no_call() {
     wait_until("the balance shows every payment once", || {
         caller.get_balance(1) == expected_balance
     });
+
+    // Without a quorum no gateway is ready, but each still serves reads.
+    devnet.kill_validators(&[2, 3]);
+    wait_until("both gateways are down", || proxy.read_log().contains("0 active and"));
+    let account = caller.get_json("/v1/accounts/0?min_height=0");
+    assert!(account["balance"].is_string(), "{account}");
 }
