@@ -186,7 +186,7 @@ Per batch, the median voter computed for 8 ms in jobs, 8.5 on the replica thread
 - **Every fault row is worse than in the first two tables**, on hosts whose 90th percentile lost 1.3 to 1.7 vCPUs instead of 0.2 to 0.7: 2.18 s for a crash, 2.06 for junk, and 7.2 for collusion.
   With 133 crashed, the typical transfer waited 409 ms for the last needed check of its proof, 224 more for the QC and 116 for the certificate, at only 7 batches a second.
 - **Collusion broke G2.** The faulty leaders stayed for 5 and 4 s, and the backlog then took 10 s. Their honest successor lost its term after 13 s, mostly by the `finality` timer.
-  The median validator finalized a height 670 ms after it had the certificate, so proofs arrived late. That was not traced. The simulator shows such a replacement on 1 of 4 seeds since [the timers became shorter](allowances.md).
+  The median validator finalized a height 670 ms after it had the certificate, which suggested late proofs. [The trace](certificate-gaps.md) showed missing certificates instead. The simulator shows such a replacement on 1 of 4 seeds since [the timers became shorter](allowances.md).
 
 ## The fifth question
 

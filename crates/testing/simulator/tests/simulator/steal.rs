@@ -52,6 +52,7 @@ fn third_that_sends_junk_proofs_leaves_a_settled_p99_within_one_and_a_half_secon
     check_case(Case::Attack(Kind::JunkProofs), 1, 1500);
 }
 
+// A known failure with `FUZZ_FACTOR=4`: an honest leader is replaced on 1 of 18 seeds. The default seeds pass.
 #[test]
 fn colluding_third_leaves_an_honest_leader_a_settled_p99_within_two_seconds() {
     check_case(Case::Attack(Kind::Colluding), 0, 2000);
@@ -81,6 +82,7 @@ fn third_that_claims_fast_checks_and_relays_nothing_delays_no_request_by_two_sec
 
 /// The colluders fill one site, whose collectors form every certificate early with their private votes.
 /// They show only some, so the other heights need an honest voter that is too slow for the usual rate of batches.
+// A known failure with `FUZZ_FACTOR=4`: an honest leader is replaced on 1 of 12 seeds. The default seeds pass.
 #[test]
 fn certificates_of_only_some_heights_do_not_make_the_leader_outrun_a_needed_voter() {
     let strategy = "withholds_votes=1,withholds_answers=1,claimed_timeout_ms=60000,complains=1,\
