@@ -370,3 +370,4 @@ Each entry has one bug: its trigger, its cause and the fix. An entry describes t
 - [A command could abort after its result](command-aborts-at-exit.md)
 - [A prover's warm-up mapped three quarters of the machine's memory](prefault-without-limit.md)
 - [SIGTERM during a start ended a validator without an exit code](sigterm-during-start.md)
+- [A backup's update accepted or worsened damage in its own log](backup-accepts-damaged-own-log.md)

@@ -17,7 +17,7 @@ use crate::epochs::{ADDRESSES_NAME, EPOCHS_NAME};
 use crate::error::{IoContext, tolerate_loss};
 use crate::frame::{is_value_intact, read_value, write_value};
 use crate::history::HISTORY_NAME;
-use crate::own_log::OWN_LOG_NAME;
+use crate::own_log::{OWN_LOG_NAME, is_damaged_segment};
 use crate::quotas::QUOTAS_NAME;
 use crate::retention::{PRUNED_GAPS_NAME, RETENTION_NAME};
 use crate::snapshot::{DAMAGED_SUFFIX, SNAPSHOTS_NAME};
@@ -72,6 +72,22 @@ impl Manifest {
         Self(self.0.extract_if(.., |path, _| checked.contains(&backup.path.join(path))).collect())
     }
 
+    /// Lists each damaged own-log segment of `backup` that is neither listed nor in `checked`, with a
+    /// digest that no file has. The update would otherwise record its damaged contents as correct.
+    pub fn add_damaged_segments(
+        &mut self,
+        backup: &Directory,
+        checked: &CheckedFiles,
+    ) -> Result<()> {
+        for path in list_paths(backup, OWN_LOG_NAME)? {
+            let is_known = self.0.contains_key(&path) || checked.contains(&backup.path.join(&path));
+            if !is_known && is_damaged_segment(backup, &path)? {
+                self.0.insert(path, Default::default());
+            }
+        }
+        Ok(())
+    }
+
     /// Deletes each permanent file of `backup` that has changed and is intact in `source`, so that the
     /// update copies it again. Returns the permanent files that `source` cannot supply.
     pub fn prepare_repair(self, source: &Directory, backup: &Directory) -> Result<Self> {
@@ -80,7 +96,11 @@ impl Manifest {
             if !is_value_intact(source, &path)? {
                 irreplaceable.0.insert(path, digest);
             } else if compute_digest(&backup.path.join(&path)).ok() != Some(digest) {
-                backup.remove(&path)?;
+                // The backup may have the only copy of a page that is damaged in `source`.
+                match is_damaged_segment(source, &path)? {
+                    true => _ = irreplaceable.0.insert(path, digest),
+                    false => backup.remove(&path)?,
+                }
             }
         }
         Ok(irreplaceable)

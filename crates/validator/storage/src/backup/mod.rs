@@ -93,6 +93,7 @@ pub fn create_backup(
     let checked = CheckedFiles::take_record(&target, max_check_age)?;
     let mut manifest = Manifest::read(&target)?.unwrap_or_default();
     let known = manifest.take_checked(&target, &checked);
+    manifest.add_damaged_segments(&target, &checked)?;
     let irreplaceable = manifest.prepare_repair(&source, &target)?;
 
     let is_checked = |path: &Path| checked.contains(path);

@@ -29,6 +29,16 @@ pub(crate) fn merge_own_log(
     Ok(copied_bytes)
 }
 
+/// Whether `path`, which is relative to `root`, names a segment that cannot be read in full.
+pub(crate) fn is_damaged_segment(root: &Directory, path: &str) -> Result<bool> {
+    let file_name = path.strip_prefix(OWN_LOG_NAME).and_then(|rest| rest.strip_prefix('/'));
+    let Some(name) = file_name.and_then(SegmentName::parse) else { return Ok(false) };
+    let result = Segment::open(&root.get_child(OWN_LOG_NAME), &name).and_then(|segment| {
+        segment.pages.iter().try_for_each(|page| segment.read_frames(page).map(drop))
+    });
+    Ok(tolerate_loss(result)?.is_none())
+}
+
 /// Rule D7: before the segments with a height above `height` are moved away, copies their pages that
 /// have none.
 pub(crate) fn keep_pages_through(root: &Directory, height: Height) -> Result<()> {

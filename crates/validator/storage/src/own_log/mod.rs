@@ -26,7 +26,7 @@ use parking_lot::RwLock;
 use rangemap::{RangeMap, RangeSet};
 use silverbrook_types::{Height, MemberIndex};
 
-pub(crate) use self::files::{keep_pages_through, merge_own_log};
+pub(crate) use self::files::{is_damaged_segment, keep_pages_through, merge_own_log};
 pub(crate) use self::filling::prepare_pruning;
 pub use self::filling::{RefillSummary, refill_own_log};
 pub(crate) use self::page::{Links, find_link};

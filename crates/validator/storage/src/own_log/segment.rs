@@ -44,14 +44,15 @@ pub(super) struct SegmentWriter {
 }
 
 impl SegmentName {
+    pub fn parse(name: &str) -> Option<Self> {
+        let extension = name.split_once('.')?.1;
+        let member = MemberIndex(extension.strip_prefix(EXTENSION_PREFIX)?.parse().ok()?);
+        Some(Self { heights: parse_range_name(name, extension)?, member })
+    }
+
     /// The segments of all members, sorted by their heights.
     pub fn list(directory: &Directory) -> Result<Vec<Self>> {
-        let parse_name = |name: &String| {
-            let extension = name.split_once('.')?.1;
-            let member = MemberIndex(extension.strip_prefix(EXTENSION_PREFIX)?.parse().ok()?);
-            Some(Self { heights: parse_range_name(name, extension)?, member })
-        };
-        let mut names: Vec<_> = directory.list()?.iter().filter_map(parse_name).collect();
+        let mut names: Vec<_> = directory.list()?.iter().filter_map(|it| Self::parse(it)).collect();
         names.sort_by_key(|name| (name.heights.start, name.heights.end));
         Ok(names)
     }

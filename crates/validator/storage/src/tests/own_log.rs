@@ -266,6 +266,51 @@ fn restored_backup_has_the_pruned_own_history() {
     check_own_history(&ledger, &open_with_log(&ledger, restored.path()));
 }
 
+/// Flips a bit at `percent` of the length of the first segment in `root`.
+fn damage_first_segment(root: &Path, percent: usize) {
+    let directory = root.join(OWN_LOG_NAME);
+    edit_file(&directory.join(&list_files(&directory)[0]), |bytes| {
+        let offset = bytes.len() * percent / 100;
+        bytes[offset] ^= 1;
+    });
+}
+
+#[test]
+fn update_repairs_a_damaged_page_that_no_manifest_lists() {
+    let ledger = Ledger::generate(60, 3);
+    let (source, [backup, restored]) =
+        (create_pruned_validator(&ledger, 61), [(); 2].map(|()| TempDir::new().unwrap()));
+    update_backup(&ledger, &source, backup.path()).unwrap();
+    std::fs::remove_file(backup.path().join("manifest")).unwrap();
+    damage_first_segment(backup.path(), 20);
+    update_backup(&ledger, &source, backup.path()).unwrap();
+    restore_backup(backup.path(), &ledger.epochs, restored.path()).unwrap();
+    check_own_history(&ledger, &open_with_log(&ledger, restored.path()));
+}
+
+#[test]
+fn update_fails_and_keeps_a_damaged_segment_if_that_of_the_validator_is_damaged_too() {
+    let ledger = Ledger::generate(60, 3);
+    for has_manifest in [true, false] {
+        let (source, backup) = (create_pruned_validator(&ledger, 61), TempDir::new().unwrap());
+        update_backup(&ledger, &source, backup.path()).unwrap();
+        if !has_manifest {
+            std::fs::remove_file(backup.path().join("manifest")).unwrap();
+        }
+        damage_first_segment(backup.path(), 20);
+        damage_first_segment(source.directory.path(), 70);
+        let directory = backup.path().join(OWN_LOG_NAME);
+        let path = directory.join(&list_files(&directory)[0]);
+        let expected_bytes = std::fs::read(&path).unwrap();
+        for _ in 0..2 {
+            let message = update_backup(&ledger, &source, backup.path()).unwrap_err().to_string();
+            assert!(message.contains(".member-0 is damaged"), "{message}");
+            assert!(verify_backup(backup.path(), &ledger.epochs, IGNORE_PROGRESS).is_err());
+            assert_eq!(std::fs::read(&path).unwrap(), expected_bytes);
+        }
+    }
+}
+
 #[test]
 fn restart_discards_only_the_later_pages() {
     let ledger = Ledger::generate(60, 3);
