@@ -16,8 +16,9 @@ One run each, with the development profile and a warm page cache, on 4 cores of 
 | Time for all of the member's keys | 57 ms for 2,478 | 29 ms for 24,728 |
 | All balances, the slowest of 13 ages: without tables; with them | 0.56 s; none is due | 1.7 and 3.2 s in two runs; 0.85 and 0.76 s |
 
-The open page holds up to 512 heights, which were read from their batches. What remains at the small size is a fixed 8 MB: one lane table, replayed from its checkpoint.
-Giving readers the writer's newest table did not remove that (2,251 bytes), because the table at the end of the last closed page is needed too. That change was dropped.
+The open page holds up to 512 heights, which were read from their batches. What remained at the small size was a fixed 8 MB: one lane table, replayed from its checkpoint.
+Giving readers the writer's newest table did not remove that (2,251 bytes), because the table at the end of the last closed page is needed too. With both, a feed entry takes **170 and 136 bytes**.
+Another member's feed still takes 47 to 58 kB an entry. A batch is one frame with one checksum, so reading a part needs a new format.
 
 ## Past balances
 
@@ -35,5 +36,20 @@ Signatures and history leaves of 64 heights are checked in parallel, beside the 
 An archivist's claim travels over the authenticated peer link and is never forwarded, so it needs no signature. It names a header, which the asking validator compares with its own history.
 It covers only archives from height 1 that the archivist has read back and linked, and is withdrawn when one cannot be listed. With fewer than three archivists, nothing is pruned.
 
-A wiped validator may prune while it backfills. Otherwise it would need disk for all that the archivists keep. Its own log then lacks the older heights, as it already does after peers have pruned.
-Readiness before the backfill was not built: operators take it as the sign that the next validator may be wiped ([bug](bugs/backup-wiped-validator-ready-before-refetch.md)).
+A wiped validator [does not prune during its backfill](bugs/attested-pruning-ends-backfill.md). Operators take its readiness as the sign that the next validator may be wiped ([bug](bugs/backup-wiped-validator-ready-before-refetch.md)).
+So it is ready with a gap only if the gap is attested and older than `min_history_days`. Attestation alone would let a series of wipes leave recent heights only in archives.
+
+`scripts/bench-history pruning --accounts 100000 --rate 12000 --seconds 2400 --set storage.snapshot_interval_heights=30`, once, with all processes on 4 cores, the development profile and `min_history_days = 0`:
+
+| MiB in `data_dir` after | 600 s | 1,200 s | 1,680 s | 2,160 s |
+| --- | --- | --- | --- | --- |
+| An archivist that does not prune | 358 | 646 | 911 | 1,161 |
+| A validator without archives: its own log and index | 127 | 257 | 362 | 474 |
+| All its other files | 149 | 141 | 160 | 156 |
+
+These are the samples before each deletion of a segment of 64 MiB. The own log is large because the member is one of four. The shared cores saved only 24.0 of the 28.8 million transfers that were offered.
+
+## Rereading backups and archives
+
+Rereading is how an update finds and repairs silent damage, so it stays the default. With `--recheck-days`, a record of each file's length, change time and last check lets a run skip it.
+A run takes the record away first, and writes it only if it has found no defect. A file that changed within 2 s of the run's start is not recorded, because a second change could keep its stamp. So a new file is read in two runs.

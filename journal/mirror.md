@@ -19,7 +19,11 @@ A first version took the validators' heights through the client's cache of certi
 This was found by reading. The mirror now verifies each certificate itself, and compares it with its own store.
 
 **Measured,** once, with the development profile on 4 cores of a busy machine: a new mirror replayed 1.8 million transfers over 2 million accounts in 3.9 s, or 460,000 a second, with 6.2 s of CPU time and 435 MiB.
-Those had no keys, and came in batches of 7,000. A live run at 30,000 a second was not made, because the machine could not prove that rate beside its other work.
+Those had no keys, and came in batches of 7,000.
+
+**Live,** three runs of `scripts/bench-history mirror --liar --seconds 10` on a 32-vCPU EPYC, with the release profile: 4 validators on 6 cores each, one of which forges its answers, and 900,000 transfers without keys at 30,000 a second.
+On its 4 cores the mirror used 0.20 to 0.27. Its median lag behind an honest validator was 0, and its largest 529 ms. It had caught up 0.2 s after each of two kills.
+Its dump replayed to all 2 million balances of the validators, which `bench --verify` had compared with its own replay, and 1,000 balances that it served were equal too.
 
 ## Bulk reads
 
@@ -27,8 +31,21 @@ Feeds, statements and exports have threads of their own at niceness 15, below pr
 A rayon pool was rejected: a thread that waits in a join steals another read, which may wait for a cache entry that the first is computing.
 The first version built an export's body on those threads, which have no Tokio runtime for its timer. The mirror's first end-to-end test found that.
 
-The target is that 400 readers on the leader raise p99 by at most 10%. **It is not shown.** Four validators shared 4 cores on a machine with a load of 60 to 90, at 2,000 transfers a second, in alternating runs of 10 s.
-The readers changed p99 by +56, -2 and +58% with the pool but before the encoding moved there, and by +11, +94 and +37% before the pool. Without readers it varied between 963 and 1,794 ms, so these runs decide nothing.
+The target is that 400 readers on the leader raise p99 by at most 10%. Runs on 4 shared cores decided nothing. These are from `scripts/bench-history readers --seconds 10` on the machine above, with a trial build that switched the policy between runs.
+The readers ask for pages of 1,000 feed or statement entries without a pause. Each column is one ledger, in the order of its runs.
+
+| p99 in ms, and pages a second | 9 s of CPU steal | 105 s | 197 s |
+| --- | --- | --- | --- |
+| No readers | 498 | 642 | 927 |
+| Niceness 15 alone | 860; 3,400 | 667; 2,400 | 1,374; 1,800 |
+| Limited to one core | 674; 630 | 826; 530 | 1,256; 440 |
+| Limited to a quarter of a core | 423; 140 | 723; 160 | 548; 140 |
+| No readers | 469 | 796 | 470 |
+| Each read waits for running proofs | 419; 1,800 | 804; 1,700 | 532; 960 |
+| That, limited to one core | 410; 370 | 832; 270 | 449; 240 |
+
+Only the first column is quiet. There, niceness alone cost 73%, as it does for aggregation: a proof waits for its slowest thread. Waiting for proofs changed p99 by -11, +1 and +13% against the run before, at half the pages.
+Waiting was chosen. A quarter of a core is exempt, so that a feed's long poll never waits. 400 readers use that up at once, but the final form was not timed. Runs of 10 s are too short to show a bound of 10%.
 
 ## Statements
 

@@ -1,28 +1,69 @@
 //! The threads of reads whose cost grows with the history: feeds, statements and exports.
 //!
-//! They run below proving and apart from the look-ups that payments need, so they cannot delay a payment.
+//! They run below proving and apart from the look-ups that payments need. A low priority still takes a
+//! share of each core, so reads beyond a small budget also wait for the running batch proofs.
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use crossbeam_channel::Sender;
+use parking_lot::Mutex;
 use silverbrook_fair_semaphore::FairSemaphore;
 use silverbrook_http_server::CallerId;
+use silverbrook_peers::TokenBucket;
 use silverbrook_runtime::NodeError;
 use silverbrook_runtime::supervisor::{Priority, Supervisor, WorkerTask};
+use silverbrook_stark::preemption::{set_preemptible_until, wait_for_urgent_proofs};
 use tokio::sync::oneshot;
 
 use crate::ApiError;
+
+/// Microseconds of reads that need not wait for a proof: a quarter of a core.
+const UNPAUSED_BUDGET: TokenBucket = TokenBucket::new(250_000, 250_000);
+/// So that reads stop waiting this soon after the load has ended.
+const MAX_OVERDRAFT_MS: u64 = 1000;
+/// Of one read, so that continuous proving starves none.
+const MAX_PAUSE: Duration = Duration::from_millis(200);
 
 pub(crate) struct BulkPool {
     tasks: Sender<WorkerTask>,
     /// One permit for each thread. A read waits here, so it is dropped with its caller's future.
     turns: FairSemaphore<CallerId>,
+    budget: Arc<ReadBudget>,
+}
+
+struct ReadBudget {
+    created_at: Instant,
+    microseconds: Mutex<TokenBucket>,
+}
+
+impl ReadBudget {
+    /// Runs `read`, after the running batch proofs if the budget is used up.
+    fn run_charged<T>(&self, read: impl FnOnce() -> T) -> T {
+        let get_now_ms = || self.created_at.elapsed().as_millis() as u64;
+        if !self.microseconds.lock().has_tokens(get_now_ms()) {
+            set_preemptible_until(Instant::now() + MAX_PAUSE);
+            wait_for_urgent_proofs();
+        }
+        let started_at = Instant::now();
+        let result = read();
+        // One long read, such as an export, must not make others wait for many seconds.
+        let cost = started_at.elapsed().min(MAX_PAUSE).as_micros() as u64;
+        let mut bucket = self.microseconds.lock();
+        if bucket.get_overdraft_ms(get_now_ms()) < MAX_OVERDRAFT_MS {
+            bucket.charge(get_now_ms(), cost);
+        }
+        result
+    }
 }
 
 impl BulkPool {
     pub fn start(supervisor: &Supervisor, thread_count: usize) -> Result<Self, NodeError> {
         let tasks = supervisor.spawn_workers("bulk_read", Priority::BulkReading, thread_count)?;
-        Ok(Self { tasks, turns: FairSemaphore::new(thread_count) })
+        let budget =
+            ReadBudget { created_at: Instant::now(), microseconds: UNPAUSED_BUDGET.into() };
+        Ok(Self { tasks, turns: FairSemaphore::new(thread_count), budget: budget.into() })
     }
 
     /// One caller occupies at most half of the threads. `read` gets a function that tells whether the
@@ -36,10 +77,11 @@ impl BulkPool {
             Some(caller) => self.turns.acquire(caller).await,
             None => self.turns.acquire_without_share().await,
         };
-        let (sender, result) = oneshot::channel();
+        let ((sender, result), budget) = (oneshot::channel(), self.budget.clone());
         let run_task = move || {
             let _permit = permit;
-            let outcome = catch_unwind(AssertUnwindSafe(|| read(&|| sender.is_closed())));
+            let outcome = budget
+                .run_charged(|| catch_unwind(AssertUnwindSafe(|| read(&|| sender.is_closed()))));
             _ = sender.send(outcome.unwrap_or_else(|_| Err(ApiError::new_internal("a panic"))));
         };
         self.tasks.send(Box::new(run_task)).ok();
@@ -49,8 +91,7 @@ impl BulkPool {
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
+    use silverbrook_stark::preemption::UrgentProof;
     use tokio::time::timeout;
 
     use super::*;
@@ -74,6 +115,20 @@ mod tests {
         drop(running);
         assert!(pool.run_read(None, |_| Ok(())).await.is_ok());
         assert_eq!(Vec::from_iter(received.try_iter()), ["stopped"]);
+    }
+
+    #[tokio::test]
+    async fn read_beyond_the_budget_waits_for_a_proof_but_is_not_starved() {
+        let (pool, _proof) =
+            (BulkPool::start(&Supervisor::new(), 1).unwrap(), UrgentProof::start());
+        assert!(pool.run_read(None, |_| Ok(())).await.is_ok());
+        let now_ms = pool.budget.created_at.elapsed().as_millis() as u64;
+        assert!(pool.budget.microseconds.lock().has_tokens(now_ms));
+
+        pool.budget.microseconds.lock().charge(now_ms, 1_000_000_000);
+        let called_at = Instant::now();
+        let delay = pool.run_read(None, move |_| Ok(called_at.elapsed())).await.ok().unwrap();
+        assert!(delay >= MAX_PAUSE, "{delay:?}");
     }
 
     #[tokio::test]
