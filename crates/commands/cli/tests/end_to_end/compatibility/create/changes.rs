@@ -58,7 +58,7 @@ pub fn create_changes_fixture(target: &Path) {
     save_fixtures(&workspace, &[&FILE_NAMES[..], &CHANGE_FILES].concat(), target);
 }
 
-/// No release has later rules yet, so that change is only proposed.
+/// `vN-grants/` has the actions of rules version 2. Later rules are only proposed.
 fn apply_every_action(workspace: &Workspace, genesis_root: &str) {
     submit_transfer(workspace, 0, "");
     apply_change(workspace, "--switch-circuit");

@@ -83,7 +83,7 @@ fn create_grants_fixture() {
     write_derived_files(workspace, &mut expected);
     remove_machine_details(workspace);
     remove_proofs(workspace);
-    workspace.expect_json(0, &format!("backup create {CONFIG} --output backup"));
+    workspace.expect_json(0, &format!("backup create {CONFIG} --output backup --recheck-days 1"));
     let root = format!("--genesis-root {}", expected["genesis_root"].as_str().unwrap());
     let verify = format!("history verify {root} --genesis-file net/genesis.json");
     workspace.expect_json(0, &format!("{verify} {RESUMED_VERIFICATION}"));
@@ -195,7 +195,9 @@ fn restart_ledger(workspace: &Workspace, devnet: &mut Devnet) {
     devnet.restart_validator(workspace, 3);
     rotate_key(workspace, 2, "transfer");
     wait_until_voting(workspace, devnet.get_field(3, "api_url"));
-    apply_change(workspace, "--remove-archivist 3");
+    workspace.expect_json(0, "change propose --cluster net --remove-archivist 3 --output end.json");
+    // Only validator 0 keeps archives.
+    workspace.expect_json(0, &format!("change apply end.json {CLUSTER} --accept-history-loss"));
 }
 
 /// Pays on the timeline of the restart, and returns what to expect of the ledger.
