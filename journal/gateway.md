@@ -186,3 +186,36 @@ Temporary timers, on an idle 32-core machine with 4 validators, three runs each.
 
 The fsync takes 1.5 ms, but responses leave 4 ms after their handlers resume. By reading, the checkpoint's task cannot run until the connection that woke it has polled all its ready calls.
 It now starts before the calls are woken. The call log doubles both times, so result lines that meet a write in progress now share the next. **Neither change was timed.**
+
+## The order of a batch's responses
+
+p99 is the wait of the oldest calls of the slowest batches. By reading, those had a random position among a batch's 2,000 responses: receipts wake their calls in any order, and each call then
+waited again, for the checkpoint, on a `watch` channel that spreads its waiters over 8 lists. The checkpoint's task now resolves the calls itself, oldest request first, so each is woken once.
+After 50 ms without a checkpoint, the sender resolves them as before.
+
+One validator on 4 cores, and the gateway with `bench` on 4 others, at a load average of 70. Five alternating pairs of 8 s at 15,250 calls/s. p99 itself is noise there, so the table has
+the longest wait of a height's calls, less that of its control group, as the lower quartile over the heights. Eight earlier pairs had only the median, which was lower in five.
+
+| Order | Added to a height's longest wait, ms |
+| --- | --- |
+| Any | 32, 40, 64, 35, 36 |
+| Oldest first | 22, 28, 35, 22, 18 |
+
+A profile of the gateway at that load, on a machine with a quarter of its time stolen, had 20% in the kernel's scheduler and its locks, 7% in the allocator, and no function of ours among the first 16.
+
+**A daily limit caps the rate** at 16 requests of 960 calls in flight. On that machine, where the ledger's median was 0.6 to 2.2 s, such a token saved 5,200 to 6,700 of 15,250 calls a second, while
+one without a limit kept up. The cap explains only a part of that, and the rest was not traced.
+
+## Behind HAProxy
+
+1,500 callers, 3 of them with 1,000 transfers a call, while each of two gateways restarted twice. HAProxy 2.6, the callers, the gateways and 4 validators shared 4 cores of a busy machine. Two runs each.
+Every balance agreed after the callers' retries.
+
+| Connections to the gateways | Failed calls with SIGTERM | With SIGKILL |
+| --- | --- | --- |
+| HTTP/1.1, one for each call | 7,131; 6,325 | About 6,300; 1,680 |
+| The same, and unchecked backup servers | 4,947; 7,274 | About 6,100; 3,600 |
+| Also HTTP/2, shared | 0; 0 | 7; 6, all too large for HAProxy's retry buffer |
+
+The handshakes of a failover delayed the survivor's checks past 500 ms, and HAProxy then had no server. My first guess, the backup servers, did not help, because connections timed out too. They stay, for reads
+during an outage. With 1,000 callers on 8 cores, the first configuration also failed no call on SIGTERM.

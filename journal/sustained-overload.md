@@ -74,3 +74,24 @@ silverbrook bench --cluster net --rate 60000 --duration 6 --unbatched --timeout 
 its time in locks and scheduling. `bench` also keeps at most 32,768 requests in flight, which allows 100,000 a second only below a mean of 0.33 s.
 At 140 µs a request in the client, and 35 µs in each validator besides proving, that rate needs an estimated 28 cores before any proof, so it does not fit
 on this machine. Several client machines were not tried.
+
+## A sudden overload
+
+A batcher learned of a backlog only after 2 s, and kept what it had accepted. Its wait had two parts, and neither had a bound in time.
+
+| Part | Change |
+| --- | --- |
+| Unsent: everything offered in the first seconds | An operation that is unsent after 5 s is refused. That clock stops 2 s after the last receipt, so an outage refuses nothing |
+| In flight: 65,536 operations for each member, which take 17 s at 3,750 a second, and cannot be refused | The window starts at one batch. Its allowance then is the most that was saved in 2 s since the last backlog, so a second control cycle is sent at once |
+
+Refusing from the start cannot work, because a control cycle is a sudden overload for 100 ms. A short expiry would bound the second part too, but each expired request costs a call to a quorum.
+The gateway keeps its larger window, because it has no queue and refuses beyond it.
+
+Four validators and `bench` on 4 cores of a busy machine, which saved about 9,500 a second. One run each.
+
+| Offered a second | p99 of the accepted transfers, before | After | Latest refusal, after |
+| --- | --- | --- | --- |
+| 60,000 for 15 s | 24 s | 9.3 s | 6.1 s |
+| 300,000 for 10 s | Some had no result 150 s later | 19 s | 10.6 s |
+
+On 32 vCPUs with a quarter stolen, nine control cycles were saved whole, after 2.3 to 5.9 s (median 3.1), against 2.5 to 3.8 (2.9) before. A ledger that saved only 4,500 a second refused 18% of one.
