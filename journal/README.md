@@ -119,6 +119,7 @@ time. The current rules and figures are in [docs/](../docs), and [bugs/](bugs/RE
 - [Baseline](baseline.md)
 - [From one machine to 400 validators](400-validators.md)
 - [Where the time goes](time-budget.md)
+- [What the slowest voters do](slow-voters.md)
 - [Sizing a devnet on one machine](single-machine-measurements.md)
 - [Overload, and traffic that nothing was tuned for](overload.md)
 - [Twice the capacity for five minutes](sustained-overload.md)

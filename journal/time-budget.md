@@ -211,6 +211,6 @@ The hosts had AVX2 and were quieter. Each cell has the p50 and p99 in ms from 5 
 | That, without the time slices, the inline certificate checks and the skipped votes | 407, 680; 1.1 | Void | 549, 1,046; 1.9 |
 
 **This does not settle it.** One host's steal moves a run more than any build does, so nothing was reverted. But the new median was higher on all three beds, and a typical proof took 156 to 174 ms instead of 112 to 124,
-although its batches were mostly smaller. The last variant was better on both of its beds. The choice of provers and those three changes are the next suspects.
+although its batches were mostly smaller. The last variant was better on both of its beds. [The traces](slow-voters.md) explain the proofs, and decide on those three changes.
 
 The void run was the test bed's fault. `devnet` was still waiting for its validator 31 when the bed killed that one, so it stopped the host's other validator too, and 34 were absent.

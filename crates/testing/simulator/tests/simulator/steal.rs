@@ -41,13 +41,11 @@ fn third_that_crashes_or_sends_junk_proofs_has_no_honest_leader_replaced() {
 }
 
 #[test]
-#[ignore = "known failure: 1 of 6 seeds has a settled p99 of 1.54 s; the others have at most 1.2 s"]
 fn crashed_third_leaves_a_settled_p99_within_one_and_a_half_seconds() {
     check_case(Case::Crash, 1, 1500);
 }
 
 #[test]
-#[ignore = "known failure: 1 of 6 seeds has a settled p99 of 1.57 s; the others have at most 1.1 s"]
 fn third_that_sends_junk_proofs_leaves_a_settled_p99_within_one_and_a_half_seconds() {
     check_case(Case::Attack(Kind::JunkProofs), 1, 1500);
 }
