@@ -60,10 +60,43 @@ scripts/measure-devnet --validators 4 --accounts 2000000 -- --rate 30000 --durat
 The median fell by 0.8% and the mean rose by 3.7%, against a limit of 5%. Runs with empty tables differ by 15%, so seven runs do not exclude a rise of 5%.
 In the runs of 303 and 243 ms, the vCPUs waited 2.1 and 2.5 s for the host, and in the others at most 0.7 s. That may explain those two.
 
-Four members hold 1,024 grants, and 400 members hold 102,400. **The p99 with 400 full tables was not measured.** By `measure_grants`, they add 0.2 ms to a batch,
-which is 0.1% of this p99, and 7.1 ms or 3.2% if every member renews a grant in every batch. That estimate omits the 3.2 MB in each snapshot.
+Commit c9fd8518 repeated this on the same kind of machine, with 6 alternating runs of 15 s and without the replay. The vCPUs waited at most 0.8 s in each.
 
-The settlement of 400 legs was not repeated on the idle machine, because `bench` sends no linked calls.
+| Tables | p99 of each run, ms | Median | Mean |
+| --- | --- | --- | --- |
+| Empty | 231, 219, 251, 222, 216, 194 | 220.9 | 222.2 |
+| Full | 218, 238, 197, 236, 193, 222 | 219.8 | 217.2 |
+
+Four members hold 1,024 grants, and 400 members hold 102,400. From second 8 to 24, one pair of runs on 400 validators had a p50 of 284 ms and a p99 of 699 ms without grants, and 264 and 358 ms with full tables.
+Stalls of the leader raised the first p99, so **that pair shows no rise, but cannot resolve 5%**. A voter's memory rose from 418 to 481 MiB.
+On the idle machine, `measure_grants` gives 0.11 ms for each batch with 400 full tables, and 4.2 ms or 1.9% of the p99 above if every member renews a grant in every batch.
+
+## A settlement of 400 legs
+
+Commit c9fd8518 on the idle machine, with 4 validators. A linked call with 399 delegated debits alternates with a call of 400 plain transfers, 40 times each.
+
+```sh
+python3 examples/market/measure_settlement.py target/release/silverbrook [--batch-interval-ms 20]
+```
+
+| Batch interval | Settlement, p50 and p90 in ms | Plain transfers |
+| --- | --- | --- |
+| Default | 44.8, 67.4 | 45.2, 52.8 |
+| 20 ms | 42.2, 55.4 | 44.6, 55.8 |
+| 20 ms, repeated | 40.1, 47.3 | 40.2, 45.5 |
+
+The medians differ by at most 6%, against a limit of 20%. The p90 of the first run is 28% higher, which the other two do not repeat.
+The earlier figures near 700 ms came from back-to-back calls on a busy machine, where the wait for the next batch could hide any difference.
+
+## Attempts at theft
+
+A model that had not written the grants used the gateway and the commands against its own ledger. No attempt moved a credit or ended a lock:
+
+- Debits of a locked account: alone, in a linked group, in a file, after a revocation and a new key, and from ids that equal it modulo a field prime or a power of two.
+- A grant id of another account or grantee, one with a changed owner, and amounts of 2^63 and more as negative deposits.
+- A second grantee, a shorter or unlocked renewal, and a return to rules version 1.
+- `--end-grant` with the owner's approval alone, with that approval three times, and as a change of the owner's own authority.
+- Withdrawals that race with the lock. In 8 races, the grantee captured exactly the balance that it had first read.
 
 ## Traps
 

@@ -20,3 +20,10 @@ It does not poll merely because a placeholder is late: an overload must not crea
 
 `min_height` and the header are middleware, so a new route cannot omit them. The barrier is called by each route, after the query is parsed: a malformed query then gets its 400 at once,
 and a read of a past height needs no quorum.
+
+**Measured** at c9fd8518 with `scripts/measure-read-barrier --validators COUNT --accounts 1000`, on one idle machine with 32 vCPUs at 1,000 transfers a second. Medians of 21 reads:
+
+| Validators | Barrier | Without `min_height` | With `min_height=0` |
+| --- | --- | --- | --- |
+| 4 | A poll | 2.5 ms | 1.6 ms |
+| 17 | A placeholder | 108 ms | 1.2 ms |
