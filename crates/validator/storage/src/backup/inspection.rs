@@ -32,6 +32,11 @@ pub enum BackupDefect {
     UnreachableHeight(Height),
     #[error("neither its aggregate nor its batch proofs cover heights {} to {}", .0.start, .0.end - 1)]
     MissingProofs(Range<u64>),
+    #[error(
+        "the validator's own log has lost the pruned heights {} to {}; run `history refill`",
+        .0.start, .0.end - 1
+    )]
+    MissingOwnHeights(Range<u64>),
     #[error("the seal of epoch {0} is missing")]
     MissingSeal(Epoch),
     #[error("{0} is damaged")]

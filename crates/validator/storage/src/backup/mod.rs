@@ -32,6 +32,7 @@ use crate::epochs::read_seals;
 use crate::error::tolerate_loss;
 use crate::frame::{has_magic, read_value, write_value};
 use crate::history::{History, get_last_height};
+use crate::own_log::list_lost_heights;
 use crate::pruning::defer_pruning;
 use crate::restart::remove_superseded_restart;
 use crate::storage::{MARKER_NAME, check_unused};
@@ -107,9 +108,11 @@ pub fn create_backup(
     // update only fails, because the earlier backup must stay valid.
     let recorded = if is_update { &held } else { &expected };
     write_value(&target, HEIGHTS_NAME, &recorded.iter().collect_vec())?;
+    let lost = list_lost_heights(&source, &target, &merged.target.list_pruned())?;
     let inspection = Inspection::new(merged.target, expected)?;
     inspection.remove_obsolete_snapshots()?;
-    let file_defects = irreplaceable.write_with_current_files(&target, (&known, &checked))?;
+    let mut file_defects = irreplaceable.write_with_current_files(&target, (&known, &checked))?;
+    file_defects.extend(lost.into_iter().map(BackupDefect::MissingOwnHeights));
     inspection.check_backup(epochs, file_defects)?;
     checked.write_record(list_history_files(&target)?.iter())?;
     merged.source.log.check_tail().map(|()| inspection.summarize(merged.copied_bytes))

@@ -1,6 +1,10 @@
 //! Copies the own log to and from backups, and truncates it for a restart. A directory that was
 //! restored from another member's backup has that member's segments too.
 
+use std::collections::HashMap;
+
+use itertools::Itertools;
+use rangemap::RangeSet;
 use silverbrook_types::Height;
 
 use super::OWN_LOG_NAME;
@@ -8,6 +12,7 @@ use super::segment::{Segment, SegmentName};
 use crate::Result;
 use crate::disk::Directory;
 use crate::error::tolerate_loss;
+use crate::snapshot::DAMAGED_SUFFIX;
 
 /// Copies the intact pages through `last_height` of each segment that `target` lacks. Returns the
 /// number of bytes written.
@@ -27,6 +32,33 @@ pub(crate) fn merge_own_log(
         }
     }
     Ok(copied_bytes)
+}
+
+/// The heights of `pruned` whose pages are or were damaged in `source`, and that `target` lacks.
+pub(crate) fn list_lost_heights(
+    source: &Directory,
+    target: &Directory,
+    pruned: &RangeSet<u64>,
+) -> Result<RangeSet<u64>> {
+    let (copies, mut lost) = (SegmentName::list(&target.get_child(OWN_LOG_NAME))?, RangeSet::new());
+    let copied = copies.iter().map(|copy| (copy.member, copy.heights.clone()));
+    let copied: HashMap<_, RangeSet<_>> = copied.into_grouping_map().collect();
+    for file_name in source.get_child(OWN_LOG_NAME).list()? {
+        let salvaged_name = file_name.strip_suffix(DAMAGED_SUFFIX);
+        let Some(name) = SegmentName::parse(salvaged_name.unwrap_or(&file_name)) else { continue };
+        let absent: RangeSet<_> = match copied.get(&name.member) {
+            Some(copied) => copied.gaps(&name.heights).collect(),
+            None => RangeSet::from_iter([name.heights]),
+        };
+        // An intact segment is absent if it was sealed during the update.
+        if !absent.is_empty()
+            && (salvaged_name.is_some()
+                || is_damaged_segment(source, &format!("{OWN_LOG_NAME}/{file_name}"))?)
+        {
+            lost.extend(absent.intersection(pruned));
+        }
+    }
+    Ok(lost)
 }
 
 /// Whether `path`, which is relative to `root`, names a segment that cannot be read in full.

@@ -26,7 +26,9 @@ use parking_lot::RwLock;
 use rangemap::{RangeMap, RangeSet};
 use silverbrook_types::{Height, MemberIndex};
 
-pub(crate) use self::files::{is_damaged_segment, keep_pages_through, merge_own_log};
+pub(crate) use self::files::{
+    is_damaged_segment, keep_pages_through, list_lost_heights, merge_own_log,
+};
 pub(crate) use self::filling::prepare_pruning;
 pub use self::filling::{RefillSummary, refill_own_log};
 pub(crate) use self::page::{Links, find_link};
@@ -37,6 +39,7 @@ use crate::disk::Directory;
 use crate::error::tolerate_loss;
 use crate::frame::{read_value, write_value};
 use crate::history::History;
+use crate::snapshot::DAMAGED_SUFFIX;
 use crate::{Result, StorageError};
 
 pub(crate) const OWN_LOG_NAME: &str = "own-log";
@@ -164,7 +167,7 @@ impl OwnLog {
     /// Replaces a damaged segment with its intact pages. The file stays under another name.
     fn salvage_segment(&self, name: &SegmentName) -> Result<()> {
         let segment = tolerate_loss(Segment::open(&self.directory, name))?;
-        self.directory.rename(&name.to_string(), &format!("{name}.damaged"))?;
+        self.directory.rename(&name.to_string(), &format!("{name}{DAMAGED_SUFFIX}"))?;
         if let Some(segment) = segment {
             segment.copy_pages(&self.directory, name.member, u64::MAX)?;
         }

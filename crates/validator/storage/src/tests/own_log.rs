@@ -312,6 +312,37 @@ fn update_fails_and_keeps_a_damaged_segment_if_that_of_the_validator_is_damaged_
 }
 
 #[test]
+fn backup_that_lacks_a_damaged_page_of_pruned_heights_fails_until_a_refill() {
+    let ledger = Ledger::generate(60, 3);
+    let [earlier, backup, restored] = [(); 3].map(|()| TempDir::new().unwrap());
+    let source = Validator::new(&ledger, 1..61, 55);
+    source.archive_and_prune(PRUNE_ALL);
+    update_backup(&ledger, &source, earlier.path()).unwrap();
+    damage_first_segment(source.directory.path(), 20);
+    let expect_failure = || {
+        let message = update_backup(&ledger, &source, backup.path()).unwrap_err().to_string();
+        assert!(message.contains("run `history refill`"), "{message}");
+        update_backup(&ledger, &source, earlier.path()).unwrap();
+    };
+    expect_failure();
+    // The scan replaces the segment with its intact pages.
+    source.storage.start_own_log(MEMBER).unwrap();
+    source.storage.scan_own_log(|_| ControlFlow::Continue(())).unwrap();
+    expect_failure();
+
+    refill_own_log(
+        source.directory.path(),
+        &ledger.epochs,
+        source.archives.path(),
+        IGNORE_PROGRESS,
+    )
+    .unwrap();
+    update_backup(&ledger, &source, backup.path()).unwrap();
+    restore_backup(backup.path(), &ledger.epochs, restored.path()).unwrap();
+    check_own_history(&ledger, &open_with_log(&ledger, restored.path()));
+}
+
+#[test]
 fn restart_discards_only_the_later_pages() {
     let ledger = Ledger::generate(60, 3);
     let validator = Validator::new(&ledger, 1..61, 45);
