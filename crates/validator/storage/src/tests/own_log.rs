@@ -266,10 +266,12 @@ fn restored_backup_has_the_pruned_own_history() {
     check_own_history(&ledger, &open_with_log(&ledger, restored.path()));
 }
 
-/// Flips a bit at `percent` of the length of the first segment in `root`.
+/// Flips a bit at `percent` of the length of the first sealed segment in `root`.
 fn damage_first_segment(root: &Path, percent: usize) {
     let directory = root.join(OWN_LOG_NAME);
-    edit_file(&directory.join(&list_files(&directory)[0]), |bytes| {
+    let mut names = list_files(&directory).into_iter();
+    let name = names.find(|name| name.extension().is_some_and(|it| it == "member-0")).unwrap();
+    edit_file(&directory.join(name), |bytes| {
         let offset = bytes.len() * percent / 100;
         bytes[offset] ^= 1;
     });
