@@ -32,6 +32,8 @@ The followers waited under `certificate`, which allows for the slowest validator
 | 100 simulated validators with steal, 12 seeds: median and worst of the longest wait | 4.3 s, 14.4 s | 3.3 s, 4.8 s |
 | Those seeds with an honest leader replaced | 2 | 0 |
 
+The second real run also had a change of pipelining that [was rejected](slow-voters.md), so it does not isolate these four.
+
 The simulator had spread its faulty validators over all sites, where the leader soon replaces them as collectors. `--faulty-site` now places them as the test bed does.
 
 ## What failed
