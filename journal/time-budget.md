@@ -214,3 +214,8 @@ The hosts had AVX2 and were quieter. Each cell has the p50 and p99 in ms from 5 
 although its batches were mostly smaller. The last variant was better on both of its beds. [The traces](slow-voters.md) explain the proofs, and decide on those three changes.
 
 The void run was the test bed's fault. `devnet` was still waiting for its validator 31 when the bed killed that one, so it stopped the host's other validator too, and 34 were absent.
+
+## The seventh question
+
+The traces of the fifth table showed three causes: all keepalives of 400 validators left at one instant, colluding collectors leaked certificates with gaps, and slow rounds turned pipelining off.
+The first two need 400 validators, and all need hosts with unequal steal. Do their fixes hold on the full bed, and what is then the largest step of each fault row? And do full grant tables raise the p99 with 400 members?
