@@ -219,3 +219,19 @@ The void run was the test bed's fault. `devnet` was still waiting for its valida
 
 The traces of the fifth table showed three causes: all keepalives of 400 validators left at one instant, colluding collectors leaked certificates with gaps, and slow rounds turned pipelining off.
 The first two need 400 validators, and all need hosts with unequal steal. Do their fixes hold on the full bed, and what is then the largest step of each fault row? And do full grant tables raise the p99 with 400 members?
+
+### Seventh table: commit bb9e4ff9 with rounds that stay pipelined under a slow voter
+
+That last change did not land, because it replaces honest leaders in three simulated tests. The hosts had AVX-512. The median 4-vCPU host lost 0.2 to 0.3 vCPU and the 90th percentile 0.8 to 1.2.
+Two hosts took three to four times as long to check a proof as the others, in every run. Each case ran once, every replay agreed, and no honest leader was replaced.
+
+| Case | p50 and p99, ms | Slowest, s | Where the time went |
+| --- | --- | --- | --- |
+| Steady | 284, 699 | 1.3 | The slowest 1% waited 465 ms for the cut. The leader had 2 vCPUs, and its host was 77% busy or stolen |
+| The same with 256 locks for each member | 264, 358 | 1.0 | Another leader. A voter had 481 MiB instead of 418 |
+| 133 crashed | 802, 1,522 | 2.0 | The validators of those two hosts were last most often. The stall every 667 ms is gone |
+| 133 sending junk proofs | 1,227, 2,105 | 7.0 | The same validators, one of which also aggregated |
+| 133 colluding | 611, 3,389 | 6.3 | The two faulty leaders left 4 and 6 s after the onset, and p99 stayed over 2 s for 9 s more |
+
+The leader of the first run used 0.92 core against a voter's 0.69. Per batch, its replica thread ran for 12.5 ms and waited 14 for a core, and its peer threads waited 19. In each spike it
+learned of a QC up to 190 ms after the median validator, so the leader's own host, not the quorum, held up the cuts. The spread between two leaders on one bed is larger than any gain of the last two tables.
