@@ -235,3 +235,8 @@ Two hosts took three to four times as long to check a proof as the others, in ev
 
 The leader of the first run used 0.92 core against a voter's 0.69. Per batch, its replica thread ran for 12.5 ms and waited 14 for a core, and its peer threads waited 19. In each spike it
 learned of a QC up to 190 ms after the median validator, so the leader's own host, not the quorum, held up the cuts. The spread between two leaders on one bed is larger than any gain of the last two tables.
+
+## The eighth question
+
+What does the release itself achieve? The settlement, 300,000/s for 2 minutes and requests of one transfer need more cores than one machine has, so they run on a quarter of the large bed, with 32 machines of 8 vCPUs.
+The row for 8 sites follows. The full small bed runs last, alternately with d8d52e02. In the seventh table, small validators were still running an aggregation job from before the load, so the load now starts 80 s after the validators.
