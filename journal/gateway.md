@@ -190,8 +190,8 @@ It now starts before the calls are woken. The call log doubles both times, so re
 ## The order of a batch's responses
 
 p99 is the wait of the oldest calls of the slowest batches. By reading, those had a random position among a batch's 2,000 responses: receipts wake their calls in any order, and each call then
-waited again, for the checkpoint, on a `watch` channel that spreads its waiters over 8 lists. The checkpoint's task now resolves the calls itself, oldest request first, so each is woken once.
-After 50 ms without a checkpoint, the sender resolves them as before.
+waited again, for the checkpoint, on a `watch` channel that spreads its waiters over 8 lists. In commit 5d1c647c the checkpoint's task resolved the calls itself, oldest request first, and so woke each once.
+**It gained nothing on an idle machine, and was reverted.**
 
 One validator on 4 cores, and the gateway with `bench` on 4 others, at a load average of 70. Five alternating pairs of 8 s at 15,250 calls/s. p99 itself is noise there, so the table has
 the longest wait of a height's calls, less that of its control group, as the lower quartile over the heights. Eight earlier pairs had only the median, which was lower in five.
@@ -201,7 +201,18 @@ the longest wait of a height's calls, less that of its control group, as the low
 | Any | 32, 40, 64, 35, 36 |
 | Oldest first | 22, 28, 35, 22, 18 |
 
-A profile of the gateway at that load, on a machine with a quarter of its time stolen, had 20% in the kernel's scheduler and its locks, 7% in the allocator, and no function of ours among the first 16.
+On 32 idle vCPUs with AVX2, four validators and 100,000 accounts, in three alternating rounds of 8 s:
+
+| Load | Added p50, ms | Added p99, ms | p99, ms |
+| --- | --- | --- | --- |
+| 15,250 calls/s, in any order | 15, 15, 14 | 16, 22, 20 | 218, 209, 207 |
+| Oldest first | 14, 15, 17 | 18, 18, 21 | 208, 204, 214 |
+| Oldest first, with a daily limit and a call log | 26, 29, 30 | 39, 39, 45 | 225, 226, 238 |
+| Oldest first, 100,000 transfers/s in calls of 100 for 6 s, all saved | 12, 9 | 8, 16 | 802, 808 |
+
+So the order of the responses is not the cause. The oldest calls are delayed as much as the median ones, and calls of 100 nearly as much as single ones. The next step is to time the stages before a receipt.
+
+A profile of the gateway at 15,250 calls/s, on a machine with a quarter of its time stolen, had 20% in the kernel's scheduler and its locks, 7% in the allocator, and no function of ours among the first 16.
 
 **A daily limit caps the rate** at 16 requests of 960 calls in flight. On that machine, where the ledger's median was 0.6 to 2.2 s, such a token saved 5,200 to 6,700 of 15,250 calls a second, while
 one without a limit kept up. The cap explains only a part of that, and the rest was not traced.

@@ -94,4 +94,16 @@ Four validators and `bench` on 4 cores of a busy machine, which saved about 9,50
 | 60,000 for 15 s | 24 s | 9.3 s | 6.1 s |
 | 300,000 for 10 s | Some had no result 150 s later | 19 s | 10.6 s |
 
+On 32 idle vCPUs with AVX2, one run each, without a replay. The last two rows are `measure_overload.py --first-rate 125000 --accounts 2000000`, whose only step underestimated the capacity.
+So the long overload was 1.6 times the sustained rate, and not twice.
+
+| Offered a second | Saved a second | p99 of the accepted transfers | Latest refusal | The light member's p99 | Aggregate lag |
+| --- | --- | --- | --- | --- | --- |
+| 400,000 for 8 s | 131,500 | 7.2 s | 5.1 s | | |
+| 2,000,000 for 5 s | 135,500 | 7.6 s | 5.9 s | | |
+| 125,000 for 20 s | 104,600 | 4.1 s | None | 1.29 s | 26 s |
+| 209,100 for 300 s | 116,100 to 141,500 in each 20 s | 6.9 s | 5.1 s | 1.02 s | 27 s |
+
+No leader was replaced, and the largest validator had 3,401 MiB.
+
 On 32 vCPUs with a quarter stolen, nine control cycles were saved whole, after 2.3 to 5.9 s (median 3.1), against 2.5 to 3.8 (2.9) before. A ledger that saved only 4,500 a second refused 18% of one.

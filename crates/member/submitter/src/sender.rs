@@ -16,15 +16,12 @@ use tokio::time::{Instant, interval_at, sleep, sleep_until, timeout};
 
 use crate::budget::{BUDGET_GUARD_COUNT, BudgetGuard, GuardSlot, send_budget_groups};
 use crate::cache::LaneCursor;
-use crate::checkpoint::resolve_calls;
 use crate::{Annotation, Budget, CallRecord, PendingCall, Resolution, Result, State, sum_amounts};
 
 /// Least time before a request is replaced without a proof that it cannot be ordered.
 const MIN_SIGNING_INTERVAL: Duration = Duration::from_millis(1_500);
 /// How long the HTTP call of a saved request may continue. Cancelling it resets its stream.
 const RECEIPT_GRACE_PERIOD: Duration = Duration::from_millis(200);
-/// A verified result waits at most this long for the checkpoint of its height.
-const MAX_RESULT_DELAY: Duration = Duration::from_millis(50);
 /// A request is no longer sent this long after one of its calls has lost its permission.
 const PERMISSION_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 
@@ -173,7 +170,8 @@ async fn send_request(
             Completion::Saved(saved) => {
                 let is_refusal = calls[0].submission().is_refusal();
                 if !is_refusal {
-                    resolve_from_receipt(state, calls, &saved).await;
+                    state.checkpoints.request_checkpoint();
+                    resolve_from_receipt(calls, &saved);
                 }
                 if is_refusal || budget.is_some() {
                     _ = views.wait_for(|view| view.cursor.height >= saved.height()).await;
@@ -380,28 +378,21 @@ fn is_any_key_used(
     Ok(false)
 }
 
-async fn resolve_from_receipt(state: &State, calls: &[PendingCall], saved: &SavedOperations) {
-    let (mut results, mut start) = (Vec::new(), 0);
+fn resolve_from_receipt(calls: &[PendingCall], saved: &SavedOperations) {
+    let mut start = 0;
     for call in calls {
         let (submission, end) = (call.submission(), start + call.as_ref().len());
-        results.push((
-            call.clone(),
-            Arc::new(CallRecord {
-                height: saved.height(),
-                timestamp_ms: saved.receipt().header().timestamp_ms,
-                request_id: saved.receipt().request().key.id,
-                first_index: saved.first_index() + start as u32,
-                content_digest: submission.content_digest,
-                outcomes: saved.outcomes()[start..end].to_vec(),
-                annotation: Annotation::decode(&submission.call.annotation),
-            }),
-        ));
+        call.set_resolution(Resolution::Saved(Arc::new(CallRecord {
+            height: saved.height(),
+            timestamp_ms: saved.receipt().header().timestamp_ms,
+            request_id: saved.receipt().request().key.id,
+            first_index: saved.first_index() + start as u32,
+            content_digest: submission.content_digest,
+            outcomes: saved.outcomes()[start..end].to_vec(),
+            annotation: Annotation::decode(&submission.call.annotation),
+        })));
         start = end;
     }
-    state.checkpoints.defer_results(results.clone());
-    let last_call = calls.last().expect("a request has a call");
-    _ = timeout(MAX_RESULT_DELAY, last_call.wait_for_resolution()).await;
-    resolve_calls(results);
 }
 
 fn get_budget(call: &PendingCall) -> Option<Budget> {
