@@ -39,7 +39,7 @@ It covers only archives from height 1 that the archivist has read back and linke
 A wiped validator [does not prune during its backfill](bugs/attested-pruning-ends-backfill.md). Operators take its readiness as the sign that the next validator may be wiped ([bug](bugs/backup-wiped-validator-ready-before-refetch.md)).
 So it is ready with a gap only if the gap is attested and older than `min_history_days`. Attestation alone would let a series of wipes leave recent heights only in archives.
 
-`scripts/bench-history pruning --accounts 100000 --rate 12000 --seconds 2400 --set storage.snapshot_interval_heights=30`, once, with all processes on 4 cores, the development profile and `min_history_days = 0`:
+`scripts/test_bed/measure_history.py pruning --accounts 100000 --rate 12000 --seconds 2400 --set storage.snapshot_interval_heights=30`, once, with all processes on 4 cores, the development profile and `min_history_days = 0`:
 
 | MiB in `data_dir` after | 600 s | 1,200 s | 1,680 s | 2,160 s |
 | --- | --- | --- | --- | --- |

@@ -21,7 +21,7 @@ This was found by reading. The mirror now verifies each certificate itself, and 
 **Measured,** once, with the development profile on 4 cores of a busy machine: a new mirror replayed 1.8 million transfers over 2 million accounts in 3.9 s, or 460,000 a second, with 6.2 s of CPU time and 435 MiB.
 Those had no keys, and came in batches of 7,000.
 
-**Live,** three runs of `scripts/bench-history mirror --liar --seconds 10` on a 32-vCPU EPYC, with the release profile: 4 validators on 6 cores each, one of which forges its answers, and 900,000 transfers without keys at 30,000 a second.
+**Live,** three runs of `scripts/test_bed/measure_history.py mirror --liar --seconds 10` on a 32-vCPU EPYC, with the release profile: 4 validators on 6 cores each, one of which forges its answers, and 900,000 transfers without keys at 30,000 a second.
 On its 4 cores the mirror used 0.20 to 0.27. Its median lag behind an honest validator was 0, and its largest 529 ms. It had caught up 0.2 s after each of two kills.
 Its dump replayed to all 2 million balances of the validators, which `bench --verify` had compared with its own replay, and 1,000 balances that it served were equal too.
 
@@ -31,7 +31,7 @@ Feeds, statements and exports have threads of their own at niceness 15, below pr
 A rayon pool was rejected: a thread that waits in a join steals another read, which may wait for a cache entry that the first is computing.
 The first version built an export's body on those threads, which have no Tokio runtime for its timer. The mirror's first end-to-end test found that.
 
-The target is that 400 readers on the leader raise p99 by at most 10%. Runs on 4 shared cores decided nothing. These are from `scripts/bench-history readers --seconds 10` on the machine above, with a trial build that switched the policy between runs.
+The target is that 400 readers on the leader raise p99 by at most 10%. Runs on 4 shared cores decided nothing. These are from `scripts/test_bed/measure_history.py readers --seconds 10` on the machine above, with a trial build that switched the policy between runs.
 The readers ask for pages of 1,000 feed or statement entries without a pause. Each column is one ledger, in the order of its runs.
 
 | p99 in ms, and pages a second | 9 s of CPU steal | 105 s | 197 s |
