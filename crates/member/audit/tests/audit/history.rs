@@ -74,6 +74,9 @@ impl History {
 
     fn append_batch(&mut self, timestamp_ms: u64, requests: Vec<SignedRequest>) {
         let (mut batch, members) = (Batch::new(requests), &self.epochs.get_latest().members);
+        if members.salts_batches() {
+            batch.add_salt();
+        }
         batch.set_grant_decisions(self.grants.decide_batch(members, timestamp_ms, &batch));
         self.append_unchecked(timestamp_ms, batch);
     }
@@ -330,11 +333,20 @@ fn row_that_ignores_a_row_guard_is_detected_or_counted() {
     ] {
         let mut history = History::new();
         history.append_batch(100, vec![sign_row_key(&history, 1, lanes[0], 0)]);
-        history.append_batch(200, vec![sign_row_key(&history, 2, lanes[1], checked_height)]);
-        let failed_height = history.verify_batches().err().map(|error| error.height);
-        assert_eq!(failed_height, (!is_valid).then_some(Height(2)), "{lanes:?}");
+        let second = sign_row_key(&history, 2, lanes[1], checked_height);
+        let violation = RuleViolation::UncheckedKey(second.request.key);
+        history.append_batch(200, vec![second]);
+        let expected = (!is_valid).then_some(HistoryError { height: Height(2), violation });
+        assert_eq!(history.verify_batches().err(), expected, "{lanes:?}");
         let verifier = HistoryVerifier::without_replay(history.epochs).allow_unchecked_keys();
         let verifier = history.batches.iter().try_fold(verifier, HistoryVerifier::verify_batch);
         assert_eq!(verifier.unwrap().count_unchecked_keys(), u64::from(!is_valid));
     }
+}
+
+#[test]
+fn row_guard_in_a_batch_without_a_salt_is_detected() {
+    let mut history = History::new();
+    history.append_unchecked(100, Batch::new(vec![sign_row_key(&history, 1, Lane::Keys, 0)]));
+    history.expect_violation(1, BatchError::UnsaltedRowGuard);
 }
