@@ -274,7 +274,9 @@ def measure_pruning(options: argparse.Namespace, cleanup: contextlib.ExitStack) 
             check=False,
         )
         sizes = (line.split() for line in usage.stdout.splitlines())
-        return {name.removeprefix("./"): int(mib) for mib, name in sizes if int(mib) > 1}
+        return {
+            name.removeprefix("./"): int(mib) for mib, name in sizes if int(mib) > 1 or name == "."
+        }
 
     load, started_at = ledger.start_load(options.seconds), time.monotonic()
     while load.poll() is None:
