@@ -141,6 +141,7 @@ time. The current rules and figures are in [docs/](../docs), and [bugs/](bugs/RE
 - [Review of the rewritten replica](protocol-review-2.md)
 - [The promise check](promise-check.md)
 - [The payments check](payments-check.md)
+- [The promises of release 0.5.0, checked on one build](release-promise-check.md)
 - [Coverage-guided fuzzing](fuzzing.md)
 - [The wall time of CI](ci-time.md)
 - [Audit of deleted and changed tests](test-audit.md)
