@@ -89,6 +89,7 @@ time. The current rules and figures are in [docs/](../docs), and [bugs/](bugs/RE
 - [Absence is no evidence: manifests](manifests.md)
 - [Freezing the formats](format-freeze.md)
 - [Upgrading a ledger that release 1 left unfinalized](release-1-upgrade.md)
+- [Upgrading each released format at an agreed time](upgrade-to-format-5.md)
 
 ## Clients and commands
 

@@ -26,3 +26,7 @@ One simulator test took 151 CPU-seconds at level 1, 148 without debug assertions
 | `test = false` on those five programs | Kept. CI runs the difference between all programs and the default ones, so none can be forgotten |
 
 `cargo clippy --all-targets` omits a test program with `test = false`, so CI lints those in a second call.
+
+**The fast tier on 2 cores.** At 449543ab the node's program did not end within 280 s, because of an [unlimited prefault](bugs/prefault-without-limit.md), and the others took 409 s.
+A test that waits for 135 s and the audit crate's recursive proofs (66 s) then moved to the slow tier. At 95b644ee, `taskset -c 0,1 cargo test --workspace` passed 1,261 tests in 391 s after the build,
+and its largest process took 3.2 GB. On a busy machine, 779f38e9 took 456 s, of which the storage crate's tests took 166.
