@@ -5,6 +5,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
+use clap::builder::{PossibleValuesParser, TypedValueParser};
 use silverbrook_cli_support::arguments::parse_index_range;
 use silverbrook_cli_support::keys::{KeyKind, TRANSFER_KEY_FILE, read_key_file};
 use silverbrook_node::adversary::{Coalition, Kind, Parameters, schedule_attack};
@@ -14,7 +15,7 @@ use silverbrook_types::{TransferKey, ValidatorIndex};
 #[command(next_help_heading = "Adversaries")]
 pub struct NodeAdversary {
     /// Misbehave. Use it only on a test network
-    #[arg(long, value_name = "KIND")]
+    #[arg(long, value_name = "KIND", value_parser = PossibleValuesParser::new(Kind::list_values()).try_map(|name| Kind::parse_name(&name)))]
     byzantine: Option<Kind>,
     /// Stay honest for this long
     #[arg(long, value_name = "SECONDS", requires = "byzantine", default_value_t = 0)]

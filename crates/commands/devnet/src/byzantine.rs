@@ -1,6 +1,5 @@
 //! The flags that make validators misbehave. Compiled only with the `adversary` feature.
 
-use clap::ValueEnum;
 use itertools::Itertools;
 use silverbrook_cli_support::cluster_directory::ValidatorEntry;
 use silverbrook_cli_support::error::ensure_input;
@@ -57,8 +56,9 @@ impl DevnetAdversaries {
 
 fn parse_kind_and_count(text: &str) -> Result<(Kind, usize), String> {
     let (kind, count) = text.split_once(':').ok_or("expected KIND:COUNT, such as mixed:5")?;
-    let kind = Kind::from_str(kind, false).map_err(|_| {
-        format!("KIND is {kind}, expected one of {}", Kind::value_variants().iter().join(", "))
+    let kind = Kind::parse_name(kind).map_err(|_| {
+        let names = Kind::list_values().map(|value| value.get_name().to_owned()).join(", ");
+        format!("KIND is {kind}, expected one of {names}")
     })?;
     Ok((kind, count.parse().map_err(|_| format!("COUNT is {count}, expected a whole number"))?))
 }

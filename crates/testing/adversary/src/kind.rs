@@ -3,6 +3,7 @@
 use std::fmt;
 
 use clap::ValueEnum;
+use clap::builder::PossibleValue;
 use serde::{Deserialize, Serialize};
 use silverbrook_types::ValidatorIndex;
 
@@ -73,9 +74,29 @@ pub enum Kind {
     SilentDelegate,
     /// Gives some validators a second branch of pipelined blocks.
     SplitPipeline,
+    /// Omits, adds or misnumbers a denial. It needs requests that are made for it, so the simulator,
+    /// which draws from `value_variants`, does not select it.
+    #[value(skip)]
+    FalseVerdicts,
 }
 
+const FALSE_VERDICTS_NAME: &str = "false-verdicts";
+
 impl Kind {
+    /// The names that `--byzantine` accepts.
+    pub fn list_values() -> impl Iterator<Item = PossibleValue> {
+        let last =
+            PossibleValue::new(FALSE_VERDICTS_NAME).help("Omits, adds or misnumbers a denial");
+        Self::value_variants().iter().filter_map(Self::to_possible_value).chain([last])
+    }
+
+    pub fn parse_name(name: &str) -> Result<Self, String> {
+        match name {
+            FALSE_VERDICTS_NAME => Ok(Self::FalseVerdicts),
+            _ => Self::from_str(name, false),
+        }
+    }
+
     /// The kind that `validator` follows, which is never `Mixed`.
     pub fn resolve(self, validator: ValidatorIndex) -> Self {
         let kinds = Self::value_variants();
@@ -113,6 +134,7 @@ impl Kind {
             Self::Sleeper => Box::<sleeper::Sleeper>::default(),
             Self::Flood => Box::new(flood::Flood),
             Self::FalseHeights => Box::new(false_heights::FalseHeights),
+            Self::FalseVerdicts => Box::new(false_verdicts::FalseVerdicts),
             Self::Replay => Box::<replay::Replay>::default(),
             Self::BadTimestamps => Box::new(bad_timestamps::BadTimestamps),
             Self::StopReading => Box::new(stop_reading::StopReading),
@@ -131,6 +153,7 @@ impl Kind {
 
 impl fmt::Display for Kind {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.write_str(self.to_possible_value().ok_or(fmt::Error)?.get_name())
+        let value = self.to_possible_value();
+        formatter.write_str(value.as_ref().map_or(FALSE_VERDICTS_NAME, PossibleValue::get_name))
     }
 }

@@ -1,8 +1,13 @@
 //! Rules version 2 under hostile and extreme use, and under faults.
 
+#[cfg(feature = "adversary")]
+mod false_verdicts;
+mod forged_table;
+mod grants;
+
 use itertools::Itertools;
 use serde_json::{Value, json};
-use silverbrook_api::ErrorCode;
+use silverbrook_api::{ErrorCode, RequestStatus};
 use silverbrook_client::get_unix_time_ms;
 use silverbrook_types::limits::MAX_MEMBER_GRANTS;
 use silverbrook_types::*;
@@ -10,7 +15,7 @@ use silverbrook_types::*;
 use crate::epochs::grants::expect_debit;
 use crate::epochs::{CLUSTER, submit_transfer};
 use crate::faults::run_fault_test;
-use crate::harness::{Devnet, Workspace, lock_machine};
+use crate::harness::{Devnet, Workspace, lock_machine, wait_until};
 use crate::reads::requests::{RequestSender, create_payment, create_request};
 
 const LIFETIME_MS: u64 = 110_000;
@@ -31,6 +36,32 @@ fn create_lock(account: u32, grantee: u16) -> Operation {
     let expiry_ms = get_unix_time_ms() + 3_600_000;
     let terms = GrantTerms { account, grantee, expiry_ms, is_locked: true };
     Operation::CreateGrant { terms, reference: 0 }
+}
+
+fn create_transfer(from: u32, to: u32, amount: u64) -> Transfer {
+    let (from, to, amount) = (AccountId(from), AccountId(to), Amount(amount));
+    Transfer { from, to, amount, ..Transfer::default() }
+}
+
+/// Sends `request` to validator 0, and waits until it is saved.
+fn save_request(sender: &RequestSender, request: &Request) -> Receipt {
+    let mut receipt = None;
+    wait_until("the request is saved", || {
+        match borsh::from_slice(&sender.post_request(0, request, 10_000)) {
+            Ok(RequestStatus::Saved(saved)) => receipt = Some(saved.value),
+            Ok(RequestStatus::Absent(_)) => panic!("{request:?} has expired"),
+            _ => {}
+        }
+        receipt.is_some()
+    });
+    receipt.unwrap()
+}
+
+/// The change since genesis, at a height of at least `min_height`.
+fn read_balance_change(workspace: &Workspace, account: u32, min_height: Height) -> i64 {
+    let command = format!("balance {CLUSTER} --account {account} --min-height {min_height}");
+    let record = workspace.expect_json(0, &command);
+    record["balance"].as_str().unwrap().parse::<i64>().unwrap() - 1_000_000_000
 }
 
 fn read_log(workspace: &Workspace, validator: usize) -> String {

@@ -7,6 +7,7 @@ pub mod censor;
 pub mod colluding;
 pub mod equivocate;
 pub mod false_heights;
+pub mod false_verdicts;
 pub mod flood;
 pub mod foreign_proofs;
 pub mod inconsistent_shards;

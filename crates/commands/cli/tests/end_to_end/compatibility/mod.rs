@@ -6,6 +6,7 @@ mod grants;
 mod history;
 mod keys;
 mod outputs;
+mod own_log_gap;
 mod payments;
 mod resemblance;
 mod restarts;
@@ -100,7 +101,7 @@ fn get_fixture_directory(version: impl Display) -> PathBuf {
 }
 
 /// Makes the copies private, as key files and the gateway's data must be. Git keeps no such mode.
-fn copy_tree(source: &Path, target: &Path) {
+pub fn copy_tree(source: &Path, target: &Path) {
     for entry in WalkDir::new(source).into_iter().map(Result::unwrap) {
         let path: PathBuf =
             target.iter().chain(entry.path().strip_prefix(source).unwrap()).collect();

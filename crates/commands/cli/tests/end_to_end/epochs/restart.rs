@@ -44,7 +44,7 @@ pub(super) fn submit_proposal(workspace: &Workspace, proposal: &str) -> u64 {
     change["proposal"]["actions"][0]["restart"]["height"].as_u64().unwrap()
 }
 
-pub(super) fn delete_data_directories(devnet: &Devnet, indices: &[usize]) {
+pub fn delete_data_directories(devnet: &Devnet, indices: &[usize]) {
     for &index in indices {
         std::fs::remove_dir_all(devnet.get_field(index, "data_dir")).unwrap();
     }

@@ -2,11 +2,13 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 
 use itertools::Itertools;
 
 use super::proxy::write_proxy_profile;
 use super::{SUBMIT, get_payee_balance, start_devnet};
+use crate::epochs::CLUSTER;
 use crate::gateway::runs::{expect_refusal, post_run, start_ready_gateway};
 use crate::harness::{Devnet, Workspace, lock_machine, wait_until};
 
@@ -14,6 +16,8 @@ const HEADER: &str = "from,to,amount,reference,id\n";
 const TRANSFER: &str = "transfer --from 0 --to 1 --amount 1 --reference";
 /// Each round replaces `#` with its number, so that it matches no earlier round.
 const NUMBERED_TRANSFER: &str = "transfer --from 0 --to 1 --amount # --reference INV-#";
+/// A bound in commands, unlike one in seconds, also holds on a slow machine.
+const MAX_OVERTAKING_COMMANDS: u32 = 200;
 
 /// Holds the signed request of `command` while `pay_first` runs, and returns its exit code.
 fn overtake_command(
@@ -52,6 +56,30 @@ fn row_and_keyed_transfer_in_flight_together_are_paid_once() {
         assert_eq!(overtake_command(&workspace, &devnet, &held, pay_first), Some(2), "{held}");
         assert_eq!(get_payee_balance(&workspace), (1..=number).sum::<u8>().to_string());
     }
+}
+
+/// Without reservations, a command is saved between each check of the file and its request.
+#[test]
+fn group_of_1024_rows_is_paid_while_a_nearer_host_keeps_paying() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let devnet = start_devnet(&workspace);
+    let rows = (1..=1024).map(|it| format!("0,1,2,INV-{it},{}\n", it < 1024)).join("");
+    workspace.write_file("rows.csv", format!("from,to,amount,reference,linked\n{rows}"));
+    write_proxy_profile(&workspace, &devnet, 4, |chunk| {
+        if chunk.starts_with(b"POST ") {
+            std::thread::sleep(Duration::from_millis(600));
+        }
+        true
+    });
+    let mut file = workspace.start_command("submit --profile proxy.toml --transfers rows.csv");
+    let mut command_count = 0;
+    while file.is_running() {
+        command_count += 1;
+        assert!(command_count <= MAX_OVERTAKING_COMMANDS, "{}", file.read_log());
+        workspace.expect_json(0, &format!("{TRANSFER} NEAR-{command_count} {CLUSTER}"));
+    }
+    file.expect_json(0);
+    assert_eq!(get_payee_balance(&workspace), (2 * 1024 + command_count).to_string());
 }
 
 /// The exit code of `submit` if a transfer with `arguments` overtakes a row with `cell` as its reference.
