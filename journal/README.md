@@ -120,6 +120,7 @@ time. The current rules and figures are in [docs/](../docs), and [bugs/](bugs/RE
 - [Baseline](baseline.md)
 - [From one machine to 400 validators](400-validators.md)
 - [Where the time goes](time-budget.md)
+- [Release 0.5.0 against each gate and target](release-figures.md)
 - [What the slowest voters do](slow-voters.md)
 - [Sizing a devnet on one machine](single-machine-measurements.md)
 - [Overload, and traffic that nothing was tuned for](overload.md)

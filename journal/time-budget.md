@@ -170,7 +170,7 @@ With 33 faulty, the settled p99 was 1.38 s for a crash, 1.44 for junk and 2.39 f
 ### Fifth table: commit c568da6e on 400 validators
 
 Do merged forwards and pipelined rounds, which matter most there, hold on the full bed? Without faults they do. Between two runs with a p99 of 437 and 434 ms, d8d52e02 had 966, with the first one's placement.
-[performance.md](../docs/performance.md#400-validators) has the steps of a transfer. For each height of the first run, the ms from its cut, as the median over heights (and p99):
+For each height of the first run, the ms from its cut, as the median over heights (and p99):
 
 | Stage | Half | 90% | Last |
 | --- | --- | --- | --- |
@@ -240,3 +240,5 @@ learned of a QC up to 190 ms after the median validator, so the leader's own hos
 
 What does the release itself achieve? The settlement, 300,000/s for 2 minutes and requests of one transfer need more cores than one machine has, so they run on a quarter of the large bed, with 32 machines of 8 vCPUs.
 The row for 8 sites follows. The full small bed runs last, alternately with d8d52e02. In the seventh table, small validators were still running an aggregation job from before the load, so the load now starts 80 s after the validators.
+
+[The release's figures](release-figures.md) answer it.
