@@ -43,6 +43,8 @@ The record check of [the promises](release-promise-check.md) also passed on this
 - **The tail of a steady run has moved to the edges.** On the large layout, the slowest 1% lost up to 65 ms before their validator had them and 137 ms after it had finalized, and nothing more in the proof.
   Whether the client machines paused or `bench` did was not traced.
 - **Single requests still collapse.** The slowest waited 20 s before their validator admitted them, and the leader lost its term to `OverdueReport` after 9 s.
+- **400 readers on the leader** changed p99 by +2, -6, +2, -20, +48 and 0%, in six pairs of 15 s on 32 vCPUs with AVX2 (`measure_history.py readers`, commits e0cbab73 and c6e0cec8).
+  The fifth pair lost 8.8 vCPU-seconds to steal, and the others at most 4.1. No reader failed.
 
 ## Figures of earlier commits
 
