@@ -345,6 +345,63 @@ fn backup_that_lacks_a_damaged_page_of_pruned_heights_fails_until_a_refill() {
 }
 
 #[test]
+#[ignore = "known failure: verification ignores the own log's missing heights"]
+fn backup_that_lacks_pruned_own_heights_fails_verification() {
+    let ledger = Ledger::generate(60, 3);
+    let (source, backup) = (create_pruned_validator(&ledger, 61), TempDir::new().unwrap());
+    damage_first_segment(source.directory.path(), 20);
+    update_backup(&ledger, &source, backup.path()).unwrap_err();
+    assert!(verify_backup(backup.path(), &ledger.epochs, IGNORE_PROGRESS).is_err());
+}
+
+/// Salvages and refills the own log of `source`, as its scan and `history refill` do.
+fn repair_own_log(ledger: &Ledger, source: &Validator) {
+    source.storage.scan_own_log(|_| ControlFlow::Continue(())).unwrap();
+    refill_own_log(
+        source.directory.path(),
+        &ledger.epochs,
+        source.archives.path(),
+        IGNORE_PROGRESS,
+    )
+    .unwrap();
+}
+
+#[test]
+#[ignore = "known failure: the backup keeps its damaged segments"]
+fn refill_repairs_a_backup_with_adjacent_damaged_segments() {
+    let ledger = Ledger::generate(120, 3);
+    let (source, backup) = (create_pruned_validator(&ledger, 61), TempDir::new().unwrap());
+    ledger.finalize(&source.storage, 61..=120);
+    source.write_checkpoint(115);
+    source.archive_and_prune(PRUNE_ALL);
+    finish_maintenance(&source.storage);
+    update_backup(&ledger, &source, backup.path()).unwrap();
+    for root in [source.directory.path(), backup.path()] {
+        let directory = root.join(OWN_LOG_NAME);
+        let mut names = list_files(&directory);
+        names.retain(|name| name.extension().is_some_and(|it| it == "member-0"));
+        assert!(names.len() > 1, "{names:?}");
+        for name in names {
+            edit_file(&directory.join(name), |bytes| bytes.truncate(10));
+        }
+    }
+    repair_own_log(&ledger, &source);
+    update_backup(&ledger, &source, backup.path()).unwrap();
+}
+
+#[test]
+#[ignore = "known failure: only the own member's segments are refilled"]
+fn damaged_segment_of_another_member_fails_no_backup_after_a_refill() {
+    let ledger = Ledger::generate(60, 3);
+    let (source, backup) = (create_pruned_validator(&ledger, 61), TempDir::new().unwrap());
+    let directory = source.directory.path().join(OWN_LOG_NAME);
+    let path = directory.join(&list_files(&directory)[0]).with_extension("member-1");
+    std::fs::write(path, "damaged").unwrap();
+    repair_own_log(&ledger, &source);
+    update_backup(&ledger, &source, backup.path()).unwrap();
+}
+
+#[test]
 fn restart_discards_only_the_later_pages() {
     let ledger = Ledger::generate(60, 3);
     let validator = Validator::new(&ledger, 1..61, 45);
