@@ -30,6 +30,15 @@ struct Fork {
     unchanged_height: Height,
 }
 
+/// A height with the timeline on which it was read. Its text is `HEIGHT` before the first restart, so a
+/// bare height of an earlier release counts as preceding every restart.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, derive_more::Display)]
+#[display("{height}{timeline}")]
+pub struct TimelineHeight {
+    pub height: Height,
+    pub timeline: Timeline,
+}
+
 /// How a stored timeline relates to the one that its reader knows.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum CommonHeight {
@@ -82,6 +91,27 @@ impl Timeline {
 
     fn iterate_forks(&self) -> impl Iterator<Item = Fork> {
         self.0.into_iter().flatten()
+    }
+}
+
+impl TimelineHeight {
+    /// The greatest height, up to this one, through which `known` has the same history. `None` if `known`
+    /// lacks a restart of this timeline, so that the reader must first fetch the epochs.
+    pub fn find_kept_height(&self, known: &Timeline) -> Option<Height> {
+        match self.timeline.find_common_height(known) {
+            CommonHeight::All => Some(self.height),
+            CommonHeight::Through(height) => Some(height.min(self.height)),
+            CommonHeight::UnknownRestart => None,
+        }
+    }
+}
+
+impl FromStr for TimelineHeight {
+    type Err = TimelineError;
+
+    fn from_str(text: &str) -> Result<Self, TimelineError> {
+        let (height, timeline) = text.split_at(text.find('.').unwrap_or(text.len()));
+        Ok(Self { height: height.parse().map_err(|_| TimelineError)?, timeline: timeline.parse()? })
     }
 }
 

@@ -2,7 +2,7 @@
 
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
-use silverbrook_types::{CommonHeight, Digest, Height, Timeline};
+use silverbrook_types::{CommonHeight, Digest, Height, Timeline, TimelineHeight};
 
 const SEED_COUNT: u64 = 2_000;
 
@@ -102,4 +102,16 @@ fn malformed_timeline_is_refused() {
     for text in [&fork[1..], &fork[..fork.len() - 1], &fork.repeat(5), ".", "._00000000000000ab"] {
         assert!(text.parse::<Timeline>().is_err(), "{text}");
     }
+}
+
+#[test]
+fn stored_height_is_lowered_to_the_last_one_that_restarts_kept() {
+    let restarted = Timeline::default().append_restart(Digest::default(), Height(7));
+    let bare: TimelineHeight = "21".parse().unwrap();
+    assert_eq!(bare.find_kept_height(&Timeline::default()), Some(Height(21)));
+    assert_eq!(bare.find_kept_height(&restarted), Some(Height(7)));
+    let later = TimelineHeight { height: Height(21), timeline: restarted };
+    assert_eq!(later.to_string().parse(), Ok(later));
+    assert_eq!(later.find_kept_height(&restarted), Some(Height(21)));
+    assert_eq!(later.find_kept_height(&Timeline::default()), None);
 }
