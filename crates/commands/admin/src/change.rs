@@ -135,7 +135,9 @@ impl ApproveArguments {
                 None => approver.sign_change(&change),
             };
         output.commit_value(&approval)?;
-        print_json(&json!({ "approval": self.output, "digest": change.compute_digest() }))
+        print_json(
+            &json!({ "approval": self.output.to_string_lossy(), "digest": change.compute_digest() }),
+        )
     }
 }
 

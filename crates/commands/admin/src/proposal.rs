@@ -177,7 +177,7 @@ impl JoinArguments {
             "send {} to a member; back up the three key files, and move {ADMIN_KEY_FILE} offline",
             path.display()
         );
-        print_json(&json!({ "member": path, "admin_key": admin_key }))
+        print_json(&json!({ "member": path.to_string_lossy(), "admin_key": admin_key }))
     }
 }
 
@@ -190,7 +190,7 @@ pub(crate) fn publish_proposal(
     eprintln!("{}", describe_change(change, Some(descriptor), true));
     let required_approvals = descriptor.count_required_approvals(change.proposal.authority);
     print_json(
-        &json!({ "change": output, "digest": change.compute_digest(), "required_approvals": required_approvals }),
+        &json!({ "change": output.to_string_lossy(), "digest": change.compute_digest(), "required_approvals": required_approvals }),
     )
 }
 

@@ -151,7 +151,7 @@ impl ContributeArguments {
             path.display()
         );
         print_json(
-            &json!({ "contribution": path, "index": index, "identity_key": keys.get_identity_key() }),
+            &json!({ "contribution": path.to_string_lossy(), "index": index, "identity_key": keys.get_identity_key() }),
         )
     }
 }

@@ -178,7 +178,9 @@ impl Draft {
             &KeyReplacement { format_version: FormatVersion, draft_digest, member, key },
         )?;
         let identity_key = key.identity_key.public_key;
-        print_json(&serde_json::json!({ "key": output, "identity_key": identity_key }))
+        print_json(
+            &serde_json::json!({ "key": output.to_string_lossy(), "identity_key": identity_key }),
+        )
     }
 }
 

@@ -122,7 +122,7 @@ impl CertificateArguments {
             endpoint.url()
         );
         output.commit_bytes(&pem)?;
-        print_json(&json!({ "certificate": self.output, "url": endpoint.url() }))
+        print_json(&json!({ "certificate": self.output.to_string_lossy(), "url": endpoint.url() }))
     }
 }
 
@@ -171,7 +171,7 @@ impl ReaderArguments {
         tracing::info!(
             "ask each operator to add NAME = \"{key}\" to [access.readers] in node.toml"
         );
-        print_json(&json!({ "reader_key": key, "profile": profile_path }))
+        print_json(&json!({ "reader_key": key, "profile": profile_path.to_string_lossy() }))
     }
 
     async fn fetch_json<T: serde::de::DeserializeOwned>(

@@ -258,7 +258,9 @@ impl Arguments {
             "start the validator with `silverbrook node --config {}`",
             config_path.display()
         );
-        print_json(&json!({ "index": index, "config": config_path, "profile": profile_path }))
+        print_json(
+            &json!({ "index": index, "config": config_path.to_string_lossy(), "profile": profile_path.to_string_lossy() }),
+        )
     }
 
     /// Repeats the assembly, so that a directory received from another member needs no trust.

@@ -185,7 +185,7 @@ impl HistoryArguments {
                 let path = (config.storage.archive_dir.ok_or("[storage] has no archive_dir"))
                     .with_input_context("--config")?;
                 storage::initialize_archive_directory(&path, epochs.genesis_root())?;
-                print_json(&serde_json::json!({ "archive_dir": path }))
+                print_json(&serde_json::json!({ "archive_dir": path.to_string_lossy() }))
             }
             Self::Refill { validator, archive } => {
                 let (config, epochs) = validator.load()?;

@@ -12,6 +12,7 @@ mod gateway;
 mod harness;
 mod health;
 mod host_names;
+mod path_encoding;
 mod payments;
 mod reads;
 mod recovery;
