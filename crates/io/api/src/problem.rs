@@ -8,6 +8,9 @@ use crate::PageCursor;
 
 pub const PROBLEM_CONTENT_TYPE: &str = "application/problem+json";
 
+/// Every 503 has a delay. This one applies unless [`Problem::with_retry_after`] sets another.
+const DEFAULT_RETRY_AFTER_MS: u64 = 250;
+
 /// An error response. It is one validator's claim: a request that it refuses may still execute.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema, thiserror::Error)]
 #[error("{detail}")]
@@ -30,6 +33,9 @@ pub struct Problem {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<String>)]
     pub resume_cursor: Option<Box<PageCursor>>,
+    /// Present if the ledger has a call's refusal: the Unix time through which every gateway refuses that call.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub refused_until_ms: Option<u64>,
 }
 
 /// Stable across releases. A later release may add codes.
@@ -165,10 +171,11 @@ impl Problem {
             status,
             code,
             detail: detail.to_string(),
-            retry_after_ms: None,
+            retry_after_ms: (status == 503).then_some(DEFAULT_RETRY_AFTER_MS),
             min_since_ms: None,
             first_height: None,
             resume_cursor: None,
+            refused_until_ms: None,
         }
     }
 
@@ -188,6 +195,14 @@ mod tests {
         let expected =
             r#"{"status":429,"code":"rate_limited","detail":"limit is 5","retry_after_ms":20}"#;
         assert_eq!(serde_json::to_string(&problem).unwrap(), expected);
+    }
+
+    #[test]
+    fn every_503_has_a_retry_delay() {
+        for code in <ErrorCode as strum::IntoEnumIterator>::iter() {
+            let has_delay = Problem::new(code, "").retry_after_ms.is_some();
+            assert_eq!(has_delay, code.get_http_status() == 503, "{code:?}");
+        }
     }
 
     #[test]

@@ -38,6 +38,10 @@ pub enum ClientError {
          check of the idempotency keys is void; start it again"
     )]
     DiscardedHeight(Height),
+    #[error("no quorum of validators confirmed the ledger's latest height within {0:.1?}")]
+    UnconfirmedHeight(Duration),
+    #[error("the member is frozen, so validators refuse its requests")]
+    Frozen,
     #[error(transparent)]
     Request(#[from] RequestError),
     #[error("the limit of {0} pending operations is reached; nothing was sent, so retry later")]

@@ -50,6 +50,7 @@ mod confirmation;
 mod downloads;
 mod epochs;
 mod error;
+mod evidence;
 mod failover;
 mod failures;
 mod freshness;
@@ -79,6 +80,7 @@ pub use addresses::KnownAddresses;
 pub use batcher::{Batcher, BatcherConfig, Ticket};
 pub use client::Client;
 pub use error::{CallError, ClientError, ProofError};
+pub use evidence::{ConfirmedHeight, MAX_POLLED_VALIDATORS, UnpaidProof, UnpaidScope};
 pub use grouping::{GroupReceiver, MAX_REQUESTS_IN_FLIGHT};
 pub use history::{
     Day, Direction, FeedFilter, FeedStart, HistoryReader, LedgerPoint, Period, PeriodError,

@@ -17,7 +17,7 @@ pub const DEFAULT_EXPIRY: Duration = Duration::from_millis(MAX_EXPIRY_MS / 2);
 /// Signs one member's requests. Cheap to clone.
 #[derive(Clone)]
 pub struct RequestSigner {
-    client: Client,
+    pub(crate) client: Client,
     member: MemberIndex,
 }
 
@@ -48,6 +48,16 @@ impl RequestSigner {
             .get_member(self.member)
             .is_ok_and(|member| member.transfer_key == key);
         is_current.then_some(()).ok_or(ClientError::UnknownKey(latest.epoch()))
+    }
+
+    /// Fails if validators refuse this signer's requests, as far as this client knows the epochs.
+    pub fn check_status(&self) -> Result<(), ClientError> {
+        self.check_key()?;
+        let latest = self.client.epochs().get_latest();
+        match latest.descriptor.get_member(self.member).is_ok_and(|member| member.is_frozen) {
+            true => Err(ClientError::Frozen),
+            false => Ok(()),
+        }
     }
 
     /// Signs `operations` under a new random request id, to expire `expiry` from now (at most 120 s).

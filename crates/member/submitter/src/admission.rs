@@ -206,7 +206,7 @@ impl State {
                 Some(Resolution::Saved(_)) => break,
                 // Its holder records a refusal next, which is confirmed instead.
                 Some(Resolution::LimitExceeded { .. }) if handle.is_own(call) => break,
-                _ => self.wait_for_confirmation().await,
+                _ => _ = self.wait_for_confirmation().await,
             }
             let submission = call.submission();
             let related = self.find_related_record(submission.extension.related)?;

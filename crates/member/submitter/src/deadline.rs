@@ -8,7 +8,6 @@ use silverbrook_client::get_unix_time_ms;
 use silverbrook_types::limits::MAX_EXPIRY_MS;
 use tokio::time::sleep;
 
-use crate::barrier::save_placeholder;
 use crate::cache::{AcceptedCall, LaneCursor};
 use crate::{Resolution, State, Submission};
 
@@ -70,7 +69,7 @@ impl State {
         if self.view.borrow().cursor.height > checked.height {
             return;
         }
-        if save_placeholder(self).await {
+        if self.signer.save_placeholder().await {
             self.wait_for_height(self.client.get_verified_height()).await;
         }
         sleep(TIME_PROBE_INTERVAL).await;

@@ -404,7 +404,7 @@ impl Submitter {
     /// this call began, and returns it. This needs a quorum.
     pub async fn confirm_height(&self, timeout: Duration) -> Result<Height> {
         let confirmation = tokio::time::timeout(timeout, self.state.barrier.confirm_height());
-        confirmation.await.map_err(|_| self.describe_delay())
+        Ok(confirmation.await.map_err(|_| self.describe_delay())?.get_height())
     }
 
     /// Whether a request that this submitter has signed for `key` may still be ordered, even if it has

@@ -47,7 +47,7 @@ struct ClockReport {
     expires_at: Instant,
 }
 
-pub(crate) enum StatusError {
+enum StatusError {
     QuorumDenied,
     Unusable,
 }
@@ -108,7 +108,7 @@ impl QuorumMonitor {
     }
 
     /// Fails unless the validator is in contact with a quorum that finalizes batches.
-    pub async fn fetch_status(
+    async fn fetch_status(
         &self,
         client: &Client,
         endpoint: &Endpoint,
@@ -168,7 +168,7 @@ pub(crate) async fn probe_validators(state: Arc<State>) -> Result<()> {
     let mut preferred = state.client.endpoints().get(state.signer.member().as_usize()).cloned();
     let (client, monitor, expiry) = (&state.client, &state.quorum, state.config.expiry);
     loop {
-        let endpoints = list_endpoints(&state);
+        let endpoints = client.list_validator_endpoints();
         let sample: Vec<_> =
             endpoints.sample(&mut rand::rng(), PROBE_SAMPLE_SIZE).cloned().collect();
         let first = preferred.take().filter(Endpoint::has_url);
@@ -195,14 +195,6 @@ pub(crate) async fn probe_validators(state: Arc<State>) -> Result<()> {
         }
         sleep(PROBE_INTERVAL).await;
     }
-}
-
-/// Those of the current validators that have a URL.
-pub(crate) fn list_endpoints(state: &State) -> Vec<Endpoint> {
-    let (committee, endpoints) = (state.client.committee(), state.client.endpoints());
-    let current =
-        committee.validators().filter_map(|validator| endpoints.get(validator.as_usize()));
-    current.filter(|endpoint| endpoint.has_url()).cloned().collect()
 }
 
 #[cfg(test)]
