@@ -75,7 +75,7 @@ pub fn is_endorsed_pem(pem: &[u8], identity_key: Ed25519PublicKey) -> bool {
 }
 
 /// The identity key that has endorsed the public key of `certificate`, if any has.
-pub(crate) fn find_endorser(certificate: &CertificateDer) -> Option<Ed25519PublicKey> {
+pub fn find_endorser(certificate: &CertificateDer) -> Option<Ed25519PublicKey> {
     let certificate = EndEntityCert::try_from(certificate).ok()?;
     let mut names = certificate.valid_uri_names();
     let (key, signature) =

@@ -11,7 +11,7 @@ mod directory;
 mod token;
 mod verifier;
 
-pub use certificate::{ApiCertificate, CertificateError, is_endorsed_pem};
+pub use certificate::{ApiCertificate, CertificateError, find_endorser, is_endorsed_pem};
 pub use directory::KeyDirectory;
 pub use token::{AccessKey, AccessToken, Audience, MAX_MEMBER_TOKEN_DAYS, TokenError};
 pub use verifier::{ExpectedServer, create_client_config};

@@ -1,7 +1,8 @@
 //! Follows the epoch chain and the validators' published addresses.
 //!
 //! Both authenticate themselves, so they are fetched without checking the server's identity key,
-//! which may be one of the things that have changed.
+//! which may be one of the things that have changed. The absence of a later seal does not, so an answer counts
+//! as a validator's only if the server has that validator's key in the resulting epoch.
 
 use std::future::ready;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
@@ -242,12 +243,17 @@ impl Client {
             // The store may hold a height that the restart has discarded.
             self.store_verified_state();
         }
-        if kind == AddressKind::Confirmed {
+        let is_authentic =
+            !endpoint.is_anonymous() || self.get_endpoint(validator).is_server_of(endpoint);
+        if is_authentic && kind == AddressKind::Confirmed {
             self.record_confirmation(validator, kind);
         }
         self.merge_addresses(records);
         self.reload_retired_keys();
-        Ok(())
+        is_authentic.then_some(()).ok_or_else(|| {
+            let url = endpoint.url();
+            CallError::Transport(format!("the server at {url} is not validator {validator}"))
+        })
     }
 
     /// A URL may also belong to a validator that joins in an epoch that this client lacks.

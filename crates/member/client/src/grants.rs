@@ -18,7 +18,9 @@ use silverbrook_types::{
 
 use crate::certificates::SharedCertificate;
 use crate::failover::Schedule;
-use crate::{Client, ClientError, ProofError, Rfc3339Time, VerifiedAccount};
+use crate::{
+    Client, ClientError, HistoryReader, LedgerPoint, ProofError, Rfc3339Time, VerifiedAccount,
+};
 
 /// The answer to a [`GrantQuery`].
 pub(crate) struct VerifiedGrants {
@@ -88,7 +90,7 @@ impl Client {
         let filter = GrantFilter { condition, start, limit: MAX_MEMBER_GRANTS };
         let query = GrantQuery { filter, accounts: Some(Vec::new()) };
         let read = self.read_grants(query, header.height, timeout).await?;
-        let locks = read.iterate_live_grants(self).filter(|grant| grant.terms.is_locked);
+        let locks = read.iterate_live_grants().filter(|grant| grant.terms.is_locked);
         Ok(locks.map(|grant| grant.terms.account).collect())
     }
 
@@ -117,13 +119,37 @@ impl Client {
         Err(ClientError::Refused(Problem::new(ErrorCode::InvalidRequest, detail)))
     }
 
+    /// Only the ledger's time ends a grant, and it stands still while the ledger is idle. So if this host's clock
+    /// is past an expiry, the read is repeated after an empty batch, unless half of `timeout` brings none.
     pub(crate) async fn read_grants(
         &self,
         query: GrantQuery,
         min_height: Height,
         timeout: Duration,
     ) -> Result<VerifiedGrants, ClientError> {
-        let (body, query) = (encode(&query).into(), Arc::new(query));
+        let query = Arc::new(query);
+        let read = self.read_grant_proof(query.clone(), min_height, timeout).await?;
+        let now_ms = self.get_timestamp_ms();
+        if read.iterate_live_grants().all(|grant| grant.terms.expiry_ms > now_ms) {
+            return Ok(read);
+        }
+        let (reader, point) = (
+            HistoryReader::new(self, None, timeout / 2),
+            LedgerPoint::Time(self.compute_ordered_ms(&read.header)),
+        );
+        match reader.find_height(point).await {
+            Ok(height) => self.read_grant_proof(query, height.next(), timeout).await,
+            Err(_) => Ok(read),
+        }
+    }
+
+    async fn read_grant_proof(
+        &self,
+        query: Arc<GrantQuery>,
+        min_height: Height,
+        timeout: Duration,
+    ) -> Result<VerifiedGrants, ClientError> {
+        let body = encode(&*query).into();
         // Thousands of Merkle paths take tens of milliseconds.
         let verify = move |proved, certificate| {
             let query = query.clone();
@@ -136,11 +162,6 @@ impl Client {
             ((paths::GRANT_PROOF, Some(body)), Schedule::new(timeout, MIN_HEDGE_DELAY));
         self.read_certified(request, min_height, |_| MAX_PROVED_GRANTS_BYTES, schedule, verify)
             .await
-    }
-
-    /// The least timestamp that a batch after `header` has if it is ordered now.
-    pub(crate) fn estimate_next_timestamp_ms(&self, header: &FinalityHeader) -> u64 {
-        self.get_timestamp_ms().max(header.timestamp_ms.saturating_add(1))
     }
 }
 
@@ -161,15 +182,19 @@ impl VerifiedGrants {
         Ok(Self { header, grants, accounts })
     }
 
-    /// The table of an idle ledger keeps the grants that have expired since its last batch.
-    fn iterate_live_grants(&self, client: &Client) -> impl Iterator<Item = Grant> {
-        let timestamp_ms = client.estimate_next_timestamp_ms(&self.header);
+    /// The least timestamp of the next batch.
+    pub fn get_next_timestamp_ms(&self) -> u64 {
+        self.header.timestamp_ms.saturating_add(1)
+    }
+
+    fn iterate_live_grants(&self) -> impl Iterator<Item = Grant> {
+        let timestamp_ms = self.get_next_timestamp_ms();
         self.grants.iter().copied().filter(move |grant| grant.terms.expiry_ms > timestamp_ms)
     }
 
     fn iterate_records(&self, client: &Client) -> impl Iterator<Item = GrantRecord> {
         let clock = client.epochs().get_clock();
-        self.iterate_live_grants(client).map(move |mut grant| {
+        self.iterate_live_grants().map(move |mut grant| {
             grant.terms.expiry_ms = clock.to_unix_ms(grant.terms.expiry_ms);
             let account = self.accounts.get(&grant.terms.account);
             let owned = account.filter(|account| account.owner == grant.id.get_owner());

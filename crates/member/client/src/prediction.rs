@@ -60,7 +60,7 @@ impl Client {
         // An honest quorum certifies only valid tables.
         let table = GrantTable::from_grants(&read.grants).unwrap_or_default();
         let batch = Batch::new(vec![SignedRequest { request, signature: Default::default() }]);
-        let timestamp_ms = self.estimate_next_timestamp_ms(&read.header);
+        let timestamp_ms = read.get_next_timestamp_ms();
         let decisions = table.decide_batch(members, timestamp_ms, &batch).unwrap_or_default();
         let legs = debits.into_iter().zip(0..).map(|((transfer, payer), index)| Leg {
             transfer,

@@ -161,6 +161,11 @@ impl Route {
         }
     }
 
+    /// Whether the caller has chosen a single validator.
+    pub(crate) fn is_pinned(&self) -> bool {
+        self.callable.is_none()
+    }
+
     pub(crate) fn list_validators(&self) -> Arc<[ValidatorIndex]> {
         let order = self.order.read().clone();
         let callable = self.callable.as_ref().map(|callable| callable.0.read());

@@ -94,14 +94,28 @@ pub async fn get_feed(
         selection;
     let period = Period::ALL.with_times(selection.from_time, selection.to_time);
     let period = period.map_err(|error| Problem::new(ErrorCode::Malformed, error))?;
-    let mut query =
+    let query =
         FeedQuery { cursor: None, to_height, reference: selection.reference, limit, wait_ms };
     let (history, is_latest) = (&gateway.history, start == Some(FeedStart::Latest));
-    if is_latest || start.is_none() && to_height.is_none() {
-        floor.confirm_latest_height(&gateway).await?;
-    }
-    let is_final = history.resolve_feed_bounds(&mut query, start, period).await;
-    let is_final = is_final.map_err(describe_client_error)?;
+    let resolve_bounds = async |mut query| {
+        let is_final = history.resolve_feed_bounds(gateway.member, &mut query, start, period).await;
+        is_final.map(|is_final| (query, is_final)).map_err(describe_client_error)
+    };
+    let needs_latest = start.is_none() && to_height.is_none();
+    let bounds = match needs_latest && selection.to_time.is_some() {
+        true => Some(resolve_bounds(query.clone()).await?).filter(|bounds| bounds.1 == Some(true)),
+        false => None,
+    };
+    let (query, is_final) = match bounds {
+        // A period that has ended needs no quorum.
+        Some(bounds) => bounds,
+        None => {
+            if is_latest || needs_latest {
+                floor.confirm_latest_height(&gateway).await?;
+            }
+            resolve_bounds(query).await?
+        }
+    };
     if let Some(next_cursor) = query.cursor.filter(|_| is_latest) {
         let (entries, height) = (Vec::new(), next_cursor.position.height.previous());
         let page =

@@ -12,8 +12,9 @@ use silverbrook_api::{
     WaitQuery, convert_wait,
 };
 use silverbrook_client::Rfc3339Time;
+use silverbrook_types::limits::MAX_PAGE_ENTRIES;
 use silverbrook_types::{
-    AccountId, Call, GrantId, GrantTerms, Height, MemberIndex, Operation, Reference,
+    AccountId, Call, GrantId, GrantKey, GrantTerms, Height, MemberIndex, Operation, Reference,
 };
 use utoipa::{IntoParams, ToSchema};
 
@@ -124,16 +125,32 @@ pub async fn list_grants(
     Extension(floor): Extension<HeightFloor>,
     Query(query): Query<GrantListQuery>,
 ) -> Result<Json<GrantPage>, Problem> {
-    floor.confirm_latest_height(&gateway).await?;
-    let read = gateway.client.list_grants(
-        (gateway.member, query.role),
-        query.cursor.unwrap_or_default(),
-        query.limit.unwrap_or(DEFAULT_PAGE_ENTRIES),
-        Height(0),
-        convert_wait(query.wait_ms).max(MIN_READ_TIMEOUT),
-    );
-    let mut page = read.await.map_err(describe_client_error)?;
-    page.grants.retain(|record| token.has_account(record.grant.account));
+    if query.cursor.is_none() {
+        floor.confirm_latest_height(&gateway).await?;
+    }
+    let read_page = async |cursor, limit| {
+        let (party, timeout) =
+            ((gateway.member, query.role), convert_wait(query.wait_ms).max(MIN_READ_TIMEOUT));
+        let read = gateway.client.list_grants(party, cursor, limit, Height(0), timeout);
+        read.await.map_err(describe_client_error)
+    };
+    let limit = query.limit.unwrap_or(DEFAULT_PAGE_ENTRIES).clamp(1, MAX_PAGE_ENTRIES);
+    if !token.has_account_limit() {
+        return read_page(query.cursor.unwrap_or_default(), limit).await.map(Json);
+    }
+    // A cursor names a grant, so it must be one that the token may read.
+    let is_readable = |record: &GrantRecord| token.has_account(record.grant.account);
+    let mut page = read_page(query.cursor.unwrap_or_default(), MAX_PAGE_ENTRIES).await?;
+    page.grants.retain(is_readable);
+    while let Some(cursor) = page.next_cursor.filter(|_| page.grants.len() <= limit) {
+        let next = read_page(cursor, MAX_PAGE_ENTRIES).await?;
+        page.grants.extend(next.grants.into_iter().filter(is_readable));
+        page.next_cursor = next.next_cursor;
+    }
+    page.next_cursor = page.grants.get(limit).map(|GrantRecord { grant, .. }| {
+        GrantCursor(GrantKey { owner: grant.owner, account: grant.account })
+    });
+    page.grants.truncate(limit);
     Ok(Json(page))
 }
 

@@ -99,11 +99,11 @@ impl Arguments {
             limit: Some(MAX_PAGE_ENTRIES),
             wait_ms: Some(FOLLOW_WAIT_MS),
         };
-        let is_final = reader.resolve_feed_bounds(&mut query, self.cursor, period).await?;
+        let is_final = reader.resolve_feed_bounds(member, &mut query, self.cursor, period).await?;
         if !self.follow && query.to_height.is_none() {
             query.to_height = Some(reader.read_height().await?);
         }
-        let (mut pruned_height, mut is_first_page) = (None, true);
+        let (mut pruned_height, mut is_first_page, filter) = (None, true, self.create_filter());
         // Only a search needs no certificate of the verified height, and so can outlast its loss.
         let to_height = query.to_height.filter(|_| query.reference.is_some());
         let mut pages = PageReader::new(&session.client, to_height);
@@ -114,12 +114,12 @@ impl Arguments {
                 if let Some(cursor) = query.cursor.as_mut().filter(|_| !is_first_page) {
                     cursor.timeline = session.client.epochs().get_timeline();
                 }
-                reader.read_feed(member, &query).await
+                reader.read_filtered_feed(member, &query, &filter).await
             };
             let page = pages.read_next_page(read_page).await?;
             warn_if_pruned(page.pruned_height);
             pruned_height = pruned_height.or(page.pruned_height);
-            self.print_entries(page.entries, page.next_cursor.timeline)?;
+            print_entries(page.entries, page.next_cursor.timeline)?;
             if page.is_caught_up && !self.follow {
                 return Ok(Summary { next_cursor: page.next_cursor, pruned_height, is_final });
             }
@@ -156,7 +156,7 @@ impl Arguments {
         warn_if_pruned(pruned_height);
         let (clock, early_end_error) =
             (session.client.epochs().get_clock(), replay.create_early_end_error());
-        let mut has_match = false;
+        let (mut has_match, filter) = (false, self.create_filter());
         let (_, header) = replay.apply_batches(period.last, |finalized, _, owners| {
             if period.after.includes(finalized.header(), &clock) {
                 return Ok(());
@@ -168,13 +168,11 @@ impl Arguments {
                     && !transfer.is_placeholder()
                     && self.reference.iter().all(|expected| *expected == transfer.get_reference())
             });
-            has_match |= !transfers.is_empty();
-            self.print_entries(
-                transfers
-                    .iter()
-                    .map(|transfer| FeedEntry::new(member, height, timestamp_ms, transfer)),
-                timeline,
-            )
+            let entries =
+                transfers.iter().map(|it| FeedEntry::new(member, height, timestamp_ms, it));
+            let entries = Vec::from_iter(entries.filter(|entry| filter.accepts_entry(entry)));
+            has_match |= !entries.is_empty();
+            print_entries(entries, timeline)
         })?;
         // Only a later batch shows that none is missing before the start.
         if let (LedgerPoint::Time(_), LedgerPoint::Latest) = (period.after, period.last)
@@ -195,22 +193,20 @@ impl Arguments {
         Ok(Summary { next_cursor, pruned_height, is_final: self.to_time.map(|_| true) })
     }
 
-    /// Prints those of `entries` that the filters select.
-    fn print_entries(
-        &self,
-        entries: impl IntoIterator<Item = FeedEntry>,
-        timeline: Timeline,
-    ) -> anyhow::Result<()> {
+    fn create_filter(&self) -> FeedFilter {
         let Self { account, direction, .. } = *self;
         let reference_prefix = self.reference_prefix.clone();
-        let filter = FeedFilter { account, direction, reference_prefix, readable_accounts: None };
-        let mut lines = Vec::new();
-        for entry in entries.into_iter().filter(|entry| filter.accepts_entry(entry)) {
-            let index = entry.record.index.saturating_add(1);
-            let next_cursor = Cursor { height: entry.record.height, index }.on_timeline(timeline);
-            serde_json::to_writer(&mut lines, &Line { entry, next_cursor })?;
-            lines.push(b'\n');
-        }
-        Ok(StandardOutput.write_all(&lines)?)
+        FeedFilter { account, direction, reference_prefix, readable_accounts: None }
     }
+}
+
+fn print_entries(entries: Vec<FeedEntry>, timeline: Timeline) -> anyhow::Result<()> {
+    let mut lines = Vec::new();
+    for entry in entries {
+        let index = entry.record.index.saturating_add(1);
+        let next_cursor = Cursor { height: entry.record.height, index }.on_timeline(timeline);
+        serde_json::to_writer(&mut lines, &Line { entry, next_cursor })?;
+        lines.push(b'\n');
+    }
+    Ok(StandardOutput.write_all(&lines)?)
 }

@@ -11,7 +11,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::HistoryReader;
-use super::tally::{Answer, Tally, is_pruned};
+use super::tally::{Answer, PrefixTest, Tally, is_pruned};
 use crate::failover::{LastError, add_jitter};
 use crate::{CallError, ClientError, ProofError};
 
@@ -33,13 +33,14 @@ enum Agreement<T> {
 }
 
 impl HistoryReader {
-    /// All correct validators must give the same answer for `path`.
+    /// All correct validators must give the same answer for `path`, or answers of which one is a prefix of the other.
     pub(super) async fn read_agreed<T: DeserializeOwned + Eq>(
         &self,
         path: &str,
+        is_prefix: PrefixTest<'_, T>,
     ) -> Result<T, ClientError> {
         let deadline = Instant::now() + self.timeout;
-        match self.collect_answers(path, deadline).await? {
+        match self.collect_answers(path, is_prefix, deadline).await? {
             Agreement::Reached(answer) => answer.map_err(ClientError::Refused),
             Agreement::Pruned { bound, refusals } => {
                 Err(ClientError::Pruned(self.find_first_kept(bound, refusals, deadline).await))
@@ -92,13 +93,14 @@ impl HistoryReader {
             Some(height),
         );
         let query = FeedQuery { cursor, to_height, limit: Some(1), ..FeedQuery::default() };
-        self.collect_answers(&super::append_query(&paths::format_feed(member), &query), deadline)
-            .await
+        let path = super::append_query(&paths::format_feed(member), &query);
+        self.collect_answers(&path, &|_, _| false, deadline).await
     }
 
     async fn collect_answers<T: DeserializeOwned + Eq>(
         &self,
         path: &str,
+        is_prefix: PrefixTest<'_, T>,
         deadline: Instant,
     ) -> Result<Agreement<T>, ClientError> {
         let (client, trusted) = (&self.client, self.trusted_validator);
@@ -129,7 +131,7 @@ impl HistoryReader {
             .buffer_unordered(2 * threshold - 1);
         let silence_deadline = Instant::now() + SILENCE_TIMEOUT;
         loop {
-            let (bound, now) = (tally.find_pruned_bound(), Instant::now());
+            let (bound, now) = (tally.find_pruned_bound().cloned(), Instant::now());
             let is_timed_out = now >= deadline;
             let is_down = |validator| {
                 let is_silent = match Some(validator) == trusted {
@@ -143,10 +145,15 @@ impl HistoryReader {
                     && (self.reports_omission || Some(validator) == trusted)
                     && is_down(validator)
             };
-            if !tally.can_reach_threshold(is_ignored) {
-                let bound = bound
-                    .cloned()
-                    .ok_or(ClientError::NoAgreement { threshold, validator_count })?;
+            // Equal pages come first, so that a faulty validator cannot shorten every page.
+            let has_failed = |validator| failed.borrow().contains(&validator);
+            if (now >= silence_deadline.min(deadline)
+                || !tally.can_reach_threshold(|it| has_failed(it) || is_ignored(it)))
+                && let Some(prefix) = tally.take_common_prefix(is_prefix)
+            {
+                return Ok(Agreement::Reached(Ok(prefix)));
+            } else if !tally.can_reach_threshold(is_ignored) {
+                let bound = bound.ok_or(ClientError::NoAgreement { threshold, validator_count })?;
                 return Ok(Agreement::Pruned { bound, refusals: tally.into_refusals() });
             } else if is_timed_out {
                 return Err(match bound.and_then(|bound| bound.first_height) {

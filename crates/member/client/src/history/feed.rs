@@ -1,8 +1,10 @@
 //! A member's feed, verified against the lane table of a finality certificate.
 
+use std::future::ready;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures_util::{StreamExt, stream};
 use silverbrook_api::{
     Certified, Cursor, DEFAULT_PAGE_ENTRIES, ErrorCode, FeedEntry, FeedPage, FeedQuery, LaneQuery,
     MAX_LANE_PAGE_BYTES, PageCursor, paths,
@@ -13,13 +15,18 @@ use silverbrook_types::{
     CommonHeight, FinalityHeader, Height, LaneStart, MemberIndex, Timeline, TransferPage,
     ValidatorIndex,
 };
+use tokio::time::timeout;
 
 use super::feed_cache::ProvedFeed;
+use super::prefix::is_feed_prefix;
 use super::{HistoryReader, append_query, find_later_start};
+use crate::downloads::run_with_timeout;
 use crate::failover::{LastError, Schedule};
 use crate::{CallError, Client, ClientError, ProofError};
 
 const OWN_LOG_TIMEOUT: Duration = Duration::from_secs(1);
+
+type ProvedPage = (TransferPage, FinalityHeader);
 
 impl HistoryReader {
     /// Reads one page. Passing each `next_cursor` to the next call yields every transfer once.
@@ -78,14 +85,21 @@ impl HistoryReader {
         let cursor = query.get_start().max(Cursor { height: Height(1), index: 0 });
         let wait_ms = query.to_height.map_or(query.wait_ms, |_| Some(0));
         self.wait_for_height(cursor.height, wait_ms).await?;
-        if query.reference.is_some() || cursor.height.previous() > self.client.get_verified_height()
-        {
+        if query.reference.is_some() {
             return self.read_unproved_feed(member, query, None).await;
         }
         let limit = query.limit.unwrap_or(DEFAULT_PAGE_ENTRIES).clamp(1, MAX_PAGE_ENTRIES);
         let verified_height = self.client.get_verified_height();
-        let Some(proved) = self.read_proved_feed(member, cursor, limit).await? else {
-            return self.read_unproved_feed(member, query, None).await;
+        let proved = match cursor.height.previous() <= verified_height {
+            true => self.read_proved_feed(member, cursor, limit).await?,
+            false => None,
+        };
+        let Some(proved) = proved else {
+            // The trusted validator has withheld a proof, so its answer alone does not replace one.
+            let trusted_validator =
+                self.trusted_validator.filter(|_| self.client.route.is_pinned());
+            let reader = Self { trusted_validator, ..self.clone() };
+            return reader.read_unproved_feed(member, query, None).await;
         };
         let ProvedFeed { page, header, .. } = &*proved;
         let first_height = header.lanes.map_or(header.height.next(), |lanes| lanes.first_height);
@@ -138,10 +152,7 @@ impl HistoryReader {
         let min_height = self.client.get_verified_height();
         let query =
             LaneQuery { after, since_ms: 0, min_height, limit: Some(limit), wait_ms: Some(0) };
-        let read = match self.read_transfer_page(member, query).await? {
-            None => self.read_page_from_own_log(member, query).await,
-            read => read,
-        };
+        let read = self.read_transfer_page(member, query).await?;
         let proved = read
             .map(|(page, header)| Arc::new(ProvedFeed { member, timeline, after, page, header }));
         if let Some(proved) = proved.as_ref().filter(|proved| is_usable(proved)) {
@@ -166,58 +177,101 @@ impl HistoryReader {
             wait_ms: None,
             ..query.clone()
         };
-        let page: FeedPage =
-            self.read_agreed(&append_query(&paths::format_feed(member), &query)).await?;
+        let path = append_query(&paths::format_feed(member), &query);
+        let is_prefix = |short: &_, long: &_| is_feed_prefix(query.get_start(), short, long);
+        let page: FeedPage = self.read_agreed(&path, &is_prefix).await?;
         Ok(FeedPage { height, is_caught_up: page.next_cursor.position.height > height, ..page })
     }
 
-    /// The validator of `member` keeps its pruned feed too.
-    async fn read_page_from_own_log(
+    /// The height of the last entry of the feed that was ordered by `time_ms`, or 0. `None` if no
+    /// validator proves it.
+    pub(super) async fn find_feed_height(
         &self,
         member: MemberIndex,
-        query: LaneQuery,
-    ) -> Option<(TransferPage, FinalityHeader)> {
-        let validator = ValidatorIndex(member.0);
-        if !self.client.route.list_validators().contains(&validator)
-            || self.client.shared.suspensions.get_fault(validator).is_some()
-        {
-            return None;
-        }
-        let (client, timeout) =
-            (self.client.pin_validator(validator).ok()?, self.timeout.min(OWN_LOG_TIMEOUT));
-        Self { client, timeout, ..self.clone() }.read_transfer_page(member, query).await.ok()?
+        time_ms: u64,
+    ) -> Result<Option<Height>, ClientError> {
+        let since_ms = self.client.epochs().get_clock().to_timestamp_ms(time_ms).saturating_add(1);
+        let (after, min_height) = (Height(0), self.client.get_verified_height());
+        let query = LaneQuery { after, since_ms, min_height, limit: Some(1), wait_ms: Some(0) };
+        let read = self.read_transfer_page(member, query).await?;
+        Ok(read.and_then(|(page, header)| {
+            // The chain has no timestamps for the heights that precede it.
+            let is_covered =
+                page.start.height > Height(0) || header.lanes?.first_height <= Height(1);
+            (is_covered && header.timestamp_ms >= since_ms).then_some(page.start.height)
+        }))
     }
 
-    /// Returns `None` if a validator claims to have pruned history that the proof needs.
+    /// Returns `None` if no validator supplies the page, because history that its proof needs is pruned.
     async fn read_transfer_page(
         &self,
         member: MemberIndex,
         query: LaneQuery,
-    ) -> Result<Option<(TransferPage, FinalityHeader)>, ClientError> {
+    ) -> Result<Option<ProvedPage>, ClientError> {
         let call = move |client: Client, validator| async move {
-            let query = LaneQuery {
-                min_height: client.limit_to_verified_height(query.min_height),
-                ..query
-            };
-            let path = append_query(&paths::format_feed_proof(member), &query);
-            let read = client.get_endpoint(validator).get_borsh(&path, MAX_LANE_PAGE_BYTES);
-            let Certified::<TransferPage> { certificate, value: page } = match read.await {
-                Err(CallError::Refused(problem)) if problem.code == ErrorCode::HistoryPruned => {
-                    return Ok(Some(None));
-                }
-                result => result?,
-            };
-            let header = client.verify_certificate(certificate).await?.statement;
-            let start = LaneStart { after: query.after, since_ms: query.since_ms };
-            page.verify(member, start, &header).map_err(ProofError::from)?;
-            // Only a page that is full may end before the validator's own height.
-            let (actual, minimum) = (header.height, query.min_height);
-            if actual < minimum && (page.is_caught_up || page.links.is_empty()) {
-                return Err(ProofError::Stale { actual, minimum }.into());
-            }
-            Ok(Some(Some((page, header))))
+            client.fetch_transfer_page(validator, member, query).await.map(Some)
         };
-        let schedule = Schedule::new(self.timeout, MIN_HEDGE_DELAY);
-        self.client.call_with_failover(schedule, &LastError::default(), call).await
+        let (schedule, last_error) =
+            (Schedule::new(self.timeout, MIN_HEDGE_DELAY), LastError::default());
+        if let Some(page) = self.client.call_with_failover(schedule, &last_error, call).await? {
+            return Ok(Some(page));
+        }
+        let ask =
+            |validator| self.client.clone().call_validator(validator, last_error.clone(), call);
+        let (committee, mut validators) =
+            (self.client.committee(), self.client.route.list_validators().to_vec());
+        validators.retain(|&validator| committee.contains(validator));
+
+        // The validator of `member` keeps its pruned feed too.
+        let own = ValidatorIndex(member.0);
+        let own_result = if !validators.contains(&own) {
+            None
+        } else if self.trusted_validator == Some(own) {
+            self.run_while_healthy(own, ask(own)).await
+        } else if self.client.shared.suspensions.get_fault(own).is_none() {
+            run_with_timeout(self.timeout.min(OWN_LOG_TIMEOUT), ask(own)).await
+        } else {
+            None
+        };
+        if let Some(Ok(Some(page))) = own_result {
+            return Ok(Some(page));
+        }
+
+        // The refusal may be false until more validators than may be faulty have repeated it.
+        let threshold = committee.max_faulty() + 1;
+        let results = stream::iter(validators).map(ask).buffer_unordered(2 * threshold - 1);
+        let answers = results.filter_map(|result| ready(result.ok())).take(threshold);
+        let mut pages = answers.filter_map(ready);
+        Ok(timeout(self.timeout, pages.next()).await.unwrap_or_default())
+    }
+}
+
+impl Client {
+    /// Returns `None` if `validator` claims to have pruned history that the proof needs.
+    async fn fetch_transfer_page(
+        &self,
+        validator: ValidatorIndex,
+        member: MemberIndex,
+        query: LaneQuery,
+    ) -> Result<Option<ProvedPage>, CallError> {
+        let min_height = self.limit_to_verified_height(query.min_height);
+        let query = LaneQuery { min_height, ..query };
+        let path = append_query(&paths::format_feed_proof(member), &query);
+        let read = self.get_endpoint(validator).get_borsh(&path, MAX_LANE_PAGE_BYTES);
+        let Certified::<TransferPage> { certificate, value: page } = match read.await {
+            Err(CallError::Refused(problem)) if problem.code == ErrorCode::HistoryPruned => {
+                return Ok(None);
+            }
+            result => result?,
+        };
+        let header = self.verify_certificate(certificate).await?.statement;
+        let start = LaneStart { after: query.after, since_ms: query.since_ms };
+        page.verify(member, start, &header).map_err(ProofError::from)?;
+        // Only a page that is full may end before the validator's own height.
+        let (actual, minimum) = (header.height, query.min_height);
+        if actual < minimum && (page.is_caught_up || page.links.is_empty()) {
+            return Err(ProofError::Stale { actual, minimum }.into());
+        }
+        Ok(Some((page, header)))
     }
 }

@@ -81,13 +81,18 @@ impl HistoryReader {
         let (mut page, start) = (self.read_feed(member, &query).await?, Instant::now());
         loop {
             page.entries.retain(|entry| filter.accepts_entry(entry));
-            if !page.entries.is_empty() || page.is_caught_up || start.elapsed() > MAX_SCAN_DURATION
-            {
+            // A later call has a cursor, and so cannot report that pruned heights may hold a match.
+            let needs_match = query.reference.is_some() && page.pruned_height.is_some();
+            let is_overdue = !needs_match && start.elapsed() > MAX_SCAN_DURATION;
+            if !page.entries.is_empty() || page.is_caught_up || is_overdue {
                 break;
             }
             (query.cursor, query.to_height) = (Some(page.next_cursor), Some(page.height));
             let pruned_height = page.pruned_height;
             page = FeedPage { pruned_height, ..self.read_feed(member, &query).await? };
+        }
+        if let Some(height) = page.pruned_height {
+            page = page.mark_pruned(&query, height.next()).map_err(ClientError::Refused)?;
         }
         if let Some(next) = page.entries.get(limit) {
             (page.next_cursor.position, page.is_caught_up) = (next.record.get_cursor(), false);
@@ -134,6 +139,7 @@ impl HistoryReader {
     /// Returns whether the end of `period` has passed, if it has one.
     pub async fn resolve_feed_bounds(
         &self,
+        member: MemberIndex,
         query: &mut FeedQuery,
         start: Option<FeedStart>,
         period: Period,
@@ -147,16 +153,36 @@ impl HistoryReader {
             }
             (None, LedgerPoint::Height(Height(0))) => None,
             (None, after) => {
-                Some(PageCursor::from_height(self.find_height(after).await?.next(), timeline))
+                let height = self.find_height(after).await;
+                let height = self.replace_pruned_bound(member, after, height).await?;
+                Some(PageCursor::from_height(height.next(), timeline))
             }
         };
         if period.last == LedgerPoint::Latest {
             return Ok(None);
         }
-        let heights = self.find_heights(Period { last: period.last, ..Period::ALL }).await?;
-        let to_height = query.to_height.map_or(heights.last, |height| height.min(heights.last));
+        let heights = self.find_heights(Period { last: period.last, ..Period::ALL }).await;
+        let is_final = heights.iter().all(|heights| heights.is_final);
+        let last = heights.map(|heights| heights.last);
+        let last = self.replace_pruned_bound(member, period.last, last).await?;
+        let to_height = query.to_height.map_or(last, |height| height.min(last));
         query.to_height = Some(to_height);
-        Ok(Some(heights.is_final && to_height == heights.last))
+        Ok(Some(is_final && to_height == last))
+    }
+
+    /// If `result`, the height at `point`, is pruned, finds one that divides the feed of `member` equally.
+    async fn replace_pruned_bound(
+        &self,
+        member: MemberIndex,
+        point: LedgerPoint,
+        result: Result<Height, ClientError>,
+    ) -> Result<Height, ClientError> {
+        match (result, point) {
+            (Err(error @ ClientError::Pruned(_)), LedgerPoint::Time(time_ms)) => {
+                self.find_feed_height(member, time_ms).await?.ok_or(error)
+            }
+            (result, _) => result,
+        }
     }
 }
 

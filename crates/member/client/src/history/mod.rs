@@ -10,13 +10,16 @@ mod filter;
 mod own_validator;
 mod past;
 mod period;
+mod prefix;
 mod tally;
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use serde::Serialize;
-use silverbrook_api::{ErrorCode, Problem, StatementPage, StatementQuery, convert_wait, paths};
+use silverbrook_api::{
+    ErrorCode, PageCursor, Problem, StatementPage, StatementQuery, convert_wait, paths,
+};
 use silverbrook_types::{AccountId, Height, ValidatorIndex};
 use tokio::sync::Mutex;
 use tokio::time::timeout;
@@ -113,12 +116,20 @@ impl HistoryReader {
         query: StatementQuery,
     ) -> Result<StatementPage, ClientError> {
         let path = append_query(&paths::format_statement(account), &query);
-        match self.read_agreed(&path).await {
+        let timeline = self.client.epochs().get_timeline();
+        let [first, end] = [query.from_height, query.to_height.map(Height::next)].map(|height| {
+            PageCursor::from_height(height.unwrap_or_default().max(Height(1)), timeline)
+        });
+        let bounds = (query.cursor.unwrap_or(first).position, end);
+        let is_prefix = |short: &_, long: &_| prefix::is_statement_prefix(bounds, short, long);
+        match self.read_agreed(&path, &is_prefix).await {
             Err(ClientError::Refused(Problem {
                 code: code @ ErrorCode::UnknownAccount, ..
             })) => {
                 self.client.get_account(account, Height(0), self.timeout).await?.to_record()?;
-                Self { disproved_refusal: Some(code), ..self.clone() }.read_agreed(&path).await
+                Self { disproved_refusal: Some(code), ..self.clone() }
+                    .read_agreed(&path, &is_prefix)
+                    .await
             }
             result => result,
         }

@@ -33,6 +33,15 @@ impl HistoryReader {
                 sleep(add_jitter(Duration::from_millis(RETRY_DELAY_MS))).await;
             }
         };
+        self.run_while_healthy(validator, read).await?
+    }
+
+    /// Returns `None` once `validator` misses a health check, or half of the timeout has passed.
+    pub(super) async fn run_while_healthy<T>(
+        &self,
+        validator: ValidatorIndex,
+        read: impl Future<Output = T>,
+    ) -> Option<T> {
         let (mut read, deadline) = (pin!(read), Instant::now() + self.timeout / 2);
         loop {
             let endpoint = self.client.get_endpoint(validator).clone();
@@ -42,7 +51,7 @@ impl HistoryReader {
             });
             if let Some(answer) = run_with_timeout(TRUSTED_TIMEOUT, &mut read).await {
                 health.abort();
-                return answer;
+                return Some(answer);
             } else if Instant::now() >= deadline || !health.await.unwrap_or(false) {
                 return None;
             }

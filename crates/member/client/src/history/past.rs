@@ -1,6 +1,6 @@
 //! Past heights: finding them by time or date, and reading their balances.
 
-use silverbrook_api::{AccountRecord, Certified, ErrorCode, StatementQuery, TimeQuery, paths};
+use silverbrook_api::{AccountRecord, Certified, Problem, StatementQuery, TimeQuery, paths};
 use silverbrook_hedging::MIN_HEDGE_DELAY;
 use silverbrook_types::limits::MAX_CLOCK_DRIFT_MS;
 use silverbrook_types::{AccountId, FinalityCertificate, Height};
@@ -21,20 +21,36 @@ pub struct PeriodHeights {
     pub is_final: bool,
 }
 
+enum TimeSearch {
+    Final(Height),
+    /// The point is not reached. `latest` is a height that precedes it.
+    NotEnded {
+        latest: Height,
+        refusal: Problem,
+    },
+}
+
 impl HistoryReader {
     /// Does not check that a `LedgerPoint::Height` is finalized. The result for a time is final: it
     /// rests on a height with a later timestamp, so a time in the future is refused.
     pub async fn find_height(&self, point: LedgerPoint) -> Result<Height, ClientError> {
+        match self.search_height(point).await? {
+            TimeSearch::Final(height) => Ok(height),
+            TimeSearch::NotEnded { refusal, .. } => Err(ClientError::Refused(refusal)),
+        }
+    }
+
+    async fn search_height(&self, point: LedgerPoint) -> Result<TimeSearch, ClientError> {
         let time_ms = match point {
-            LedgerPoint::Height(height) => return Ok(height),
+            LedgerPoint::Height(height) => return Ok(TimeSearch::Final(height)),
             LedgerPoint::Time(time_ms) => time_ms,
-            LedgerPoint::Latest => return self.read_height().await,
+            LedgerPoint::Latest => return self.read_height().await.map(TimeSearch::Final),
         };
         let latest = self.client.get_certificate(Height(0), self.timeout).await?.statement;
-        if self.client.compute_ordered_ms(&latest) <= time_ms {
-            TimeQuery { time_ms }
-                .check_elapsed(get_unix_time_ms())
-                .map_err(ClientError::Refused)?;
+        if self.client.compute_ordered_ms(&latest) <= time_ms
+            && let Err(refusal) = (TimeQuery { time_ms }).check_elapsed(get_unix_time_ms())
+        {
+            return Ok(TimeSearch::NotEnded { latest: latest.height, refusal });
         }
         let call = move |client: Client, validator| async move {
             let time_ms = client.epochs().get_clock().to_timestamp_ms(time_ms);
@@ -63,7 +79,7 @@ impl HistoryReader {
                 client.confirm_latest_epoch().await?;
             }
             if client.epochs().get_latest().epoch() == epoch {
-                return Ok(height);
+                return Ok(TimeSearch::Final(height));
             }
         }
     }
@@ -74,11 +90,10 @@ impl HistoryReader {
             Height(0) => Height(0),
             after => after.next(),
         };
-        let (last, is_final) = match self.find_height(period.last).await {
-            Err(ClientError::Refused(problem)) if problem.code == ErrorCode::PeriodNotEnded => {
-                (self.read_height().await?, false)
-            }
-            last => (last?, period.last != LedgerPoint::Latest),
+        let (last, is_final) = match self.search_height(period.last).await? {
+            // A second read of the latest height could be past the end of `period`.
+            TimeSearch::NotEnded { latest, .. } => (latest, false),
+            TimeSearch::Final(last) => (last, period.last != LedgerPoint::Latest),
         };
         Ok(PeriodHeights { first, last, is_final })
     }

@@ -8,6 +8,9 @@ use silverbrook_types::ValidatorIndex;
 /// A value, or a refusal that a retry does not change.
 pub(super) type Answer<T> = Result<T, Problem>;
 
+/// Whether the first value is a proper prefix of the second, so that a vote for the second supports both.
+pub(super) type PrefixTest<'a, T> = &'a (dyn Fn(&T, &T) -> bool + Sync);
+
 pub(super) struct Tally<T> {
     trusted_validator: Option<ValidatorIndex>,
     /// One more than the number of validators that may be faulty.
@@ -59,6 +62,20 @@ impl<T: Eq> Tally<T> {
         None
     }
 
+    /// Removes the longest value that reaches the threshold together with the values that continue it.
+    pub fn take_common_prefix(&mut self, is_prefix: PrefixTest<T>) -> Option<T> {
+        let values =
+            || self.answers.iter().filter_map(|(it, count)| Some((it.as_ref().ok()?, count)));
+        let supported = self.answers.iter().enumerate().filter_map(|(index, (answer, count))| {
+            let value = answer.as_ref().ok()?;
+            let longer = values().filter(|(other, _)| is_prefix(value, other));
+            let vote_count = count + longer.map(|(_, count)| count).sum::<usize>();
+            (vote_count >= self.threshold).then_some((vote_count, index))
+        });
+        let (_, index) = supported.min()?;
+        self.answers.swap_remove(index).0.ok()
+    }
+
     /// Whether the pending validators could still make an answer acceptable. Those that `is_ignored`
     /// selects do not count, unless they are more than may be faulty, besides the trusted one.
     pub fn can_reach_threshold(&self, is_ignored: impl Fn(ValidatorIndex) -> bool) -> bool {
@@ -96,6 +113,22 @@ pub(super) fn is_pruned<T>(answer: &Answer<T>) -> bool {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn prefix_is_the_longest_that_enough_answers_continue() {
+        let is_prefix = |short: &&str, long: &&str| short != long && long.starts_with(short);
+        for (answers, expected) in [
+            (["abc", "x", "y"], None),
+            (["abc", "ab", "abx"], Some("ab")),
+            (["a", "abcd", "abc"], Some("abc")),
+        ] {
+            let mut tally = Tally::new(&[], None, 2);
+            for (answer, index) in answers.into_iter().zip(0..) {
+                assert_eq!(tally.add_answer(ValidatorIndex(index), Ok(answer)), None);
+            }
+            assert_eq!(tally.take_common_prefix(&is_prefix), expected);
+        }
+    }
 
     #[test]
     fn only_equal_answers_count_towards_the_threshold() {

@@ -164,6 +164,26 @@ impl Endpoint {
         }
     }
 
+    /// Whether every TLS connection of the endpoint `anonymous` has led to this endpoint's validator, by its key
+    /// in the latest known epoch, or to a proxy that its URL allows.
+    pub(crate) fn is_server_of(&self, anonymous: &Self) -> bool {
+        let identity = self.0.identity.as_ref();
+        let audience = identity.and_then(|(validator, it)| it.directory.get_audience(*validator));
+        let (url, urls) = (anonymous.url(), self.0.urls.lock());
+        let mut known =
+            urls.confirmed.iter().chain(&urls.unconfirmed).chain(&self.0.configured_url);
+        let is_proxy = known.any(|known| is_same_address(known, &url) && is_proxy_url(known));
+        drop(urls);
+        anonymous.get_pool(None).list_endorsers().into_iter().all(|endorser| match endorser {
+            Some(key) => audience.is_some_and(|audience| audience.identity_key == key),
+            None => is_proxy,
+        })
+    }
+
+    pub(crate) fn is_anonymous(&self) -> bool {
+        self.0.identity.is_none()
+    }
+
     /// Takes the URLs of the validator's published records, and calls that of `called_kind`.
     pub(crate) fn set_urls(
         &self,

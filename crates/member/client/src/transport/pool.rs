@@ -3,6 +3,7 @@
 //! A firewall that loses its state drops the packets of old connections, and admits new ones. So a
 //! silent connection is replaced if the validator answers on another, and kept if it does not.
 
+use std::collections::HashSet;
 use std::error::Error;
 use std::io;
 use std::sync::Arc;
@@ -14,12 +15,12 @@ use hyper::body::Incoming;
 use hyper::{Request, Response, Uri};
 use hyper_rustls::MaybeHttpsStream;
 use hyper_util::client::legacy::{self, Client};
-use hyper_util::client::proxy::matcher::Matcher;
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use parking_lot::Mutex;
-use silverbrook_access::{ExpectedServer, create_client_config};
+use silverbrook_access::{ExpectedServer, create_client_config, find_endorser};
 use silverbrook_api::paths;
 use silverbrook_tcp::connect_to_host;
+use silverbrook_types::Ed25519PublicKey;
 use tokio::sync::SetOnce;
 use tokio::time::{Instant, sleep_until, timeout};
 use tokio_rustls::TlsConnector;
@@ -27,7 +28,7 @@ use tokio_rustls::rustls::pki_types::ServerName;
 use tower_service::Service;
 
 use super::activity::MonitoredSocket;
-use super::proxy::{ENVIRONMENT_PROXIES, ForwardProxy};
+use super::proxy::{ENVIRONMENT_PROXIES, ForwardProxy, ProxySettings};
 use super::uplink::{CHUNK_BYTES, RequestBody};
 
 type BoxError = Box<dyn Error + Send + Sync>;
@@ -57,8 +58,10 @@ pub(super) struct ConnectionPool {
 struct Connector {
     expected_server: ExpectedServer,
     is_http2: bool,
-    proxies: Arc<Matcher>,
+    proxies: Arc<ProxySettings>,
     last_active_at: Arc<Mutex<Instant>>,
+    /// See [`ConnectionPool::list_endorsers`].
+    endorsers: Arc<Mutex<HashSet<Option<Ed25519PublicKey>>>>,
 }
 
 impl ConnectionPool {
@@ -66,10 +69,11 @@ impl ConnectionPool {
         Self::with_proxies(expected_server, ENVIRONMENT_PROXIES.clone())
     }
 
-    fn with_proxies(expected_server: ExpectedServer, proxies: Arc<Matcher>) -> Self {
+    fn with_proxies(expected_server: ExpectedServer, proxies: Arc<ProxySettings>) -> Self {
         let is_http2 = matches!(expected_server, ExpectedServer::Validator(_));
         let last_active_at = Arc::new(Mutex::new(Instant::now()));
-        let connector = Connector { expected_server, is_http2, proxies, last_active_at };
+        let endorsers = Arc::default();
+        let connector = Connector { expected_server, is_http2, proxies, last_active_at, endorsers };
         let client = Client::builder(TokioExecutor::new())
             .timer(TokioTimer::new())
             .pool_timer(TokioTimer::new())
@@ -87,6 +91,11 @@ impl ConnectionPool {
         request: Request<RequestBody>,
     ) -> Result<Response<Incoming>, legacy::Error> {
         self.client.request(request).await
+    }
+
+    /// The identity key that has endorsed the server of each TLS connection so far. `None` is a proxy.
+    pub fn list_endorsers(&self) -> Vec<Option<Ed25519PublicKey>> {
+        self.connector.endorsers.lock().iter().copied().collect()
     }
 
     pub fn get_replacement(&self) -> Option<Arc<Self>> {
@@ -144,8 +153,8 @@ impl Connector {
         let mut config = create_client_config(self.expected_server);
         config.alpn_protocols.push(if self.is_http2 { "h2" } else { "http/1.1" }.into());
         let tls = &TlsConnector::from(Arc::new(config));
-        let last_active_at = &self.last_active_at;
-        let (proxy, uri) = (&ForwardProxy::find(&self.proxies, &uri), &uri);
+        let (last_active_at, endorsers) = (&self.last_active_at, &self.endorsers);
+        let (proxy, uri) = (&ForwardProxy::find(&self.proxies, &uri)?, &uri);
         let perform_handshake = |mut socket| async move {
             if let Some(proxy) = proxy {
                 socket =
@@ -157,7 +166,10 @@ impl Connector {
             }
             let name = ServerName::try_from(host.trim_matches(['[', ']']).to_owned());
             let handshake = tls.connect(name.map_err(io::Error::other)?, TokioIo::new(socket));
-            Ok(timeout(HANDSHAKE_TIMEOUT, handshake).await??.into())
+            let stream = timeout(HANDSHAKE_TIMEOUT, handshake).await??;
+            let certificate = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
+            endorsers.lock().insert(certificate.and_then(find_endorser));
+            Ok(stream.into())
         };
         Ok(match proxy {
             None => connect_to_host(&format!("{host}:{port}"), perform_handshake).await?,
@@ -207,7 +219,8 @@ mod tests {
     async fn call_passes_the_tunnel_of_a_proxy_which_resolves_the_name() {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let proxy_url = format!("http://user:secret@{}", listener.local_addr().unwrap());
-        let proxies = Arc::new(Matcher::builder().https(proxy_url).build_lossy());
+        let proxies =
+            Arc::new(ProxySettings::new(|name| (name == "HTTPS_PROXY").then(|| proxy_url.clone())));
         let pool = ConnectionPool::with_proxies(ExpectedServer::Any, proxies);
         let send_call = || {
             let request = Request::get("https://validator.test:7400/health");

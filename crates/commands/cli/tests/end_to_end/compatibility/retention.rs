@@ -154,6 +154,8 @@ fn reads_after_pruning_start_at_the_first_kept_height_and_say_so() {
     let search = format!("{feed} --archive last.archive --reference");
     workspace.expect_json(0, &format!("{search} RECENT"));
     workspace.expect_error(1, &format!("{search} ABSENT"), "lacks the earlier heights");
+    let filtered = format!("{search} RECENT --direction incoming");
+    workspace.expect_error(1, &filtered, "lacks the earlier heights");
     workspace.expect_json(0, &format!("{search} ABSENT --cursor {height}-0"));
 }
 

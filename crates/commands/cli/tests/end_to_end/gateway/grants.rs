@@ -389,3 +389,20 @@ fn token_needs_a_permission_for_grants_and_its_limits_cover_delegated_debits() {
     let foreign = create_settlement(&[(1, 0, 999, Some(&mandate))]);
     assert_eq!(get_status(&desk.post_once(DRY_RUN, "", foreign)), "forbidden");
 }
+
+#[test]
+fn cursor_of_a_limited_token_names_only_its_own_grants() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let _devnet = workspace.start_devnet("--accounts 20");
+    let token = add_token(&workspace, "desk --read-only --accounts 5,13");
+    let (_process, owner) = start_gateway_of(&workspace, 1, "--tokens tokens.toml");
+    for account in [1, 5, 9, 13, 17] {
+        give_grant(&owner, &format!("grant-{account}"), &create_grant_body(account, 1, false));
+    }
+    let desk = Caller { token, ..owner };
+    for (query, account, cursor) in [("", 5, json!("1-13")), ("&cursor=1-13", 13, Value::Null)] {
+        let page = desk.get_json(&format!("/v1/grants?role=owner&limit=1{query}"));
+        assert_eq!(list_values(&page["grants"], "account"), json!([account]));
+        assert_eq!(page["next_cursor"], cursor);
+    }
+}

@@ -79,3 +79,18 @@ fn read_is_as_new_as_a_payment_at_another_gateway_or_fails() {
     assert_eq!(past["height"], saved_height);
     [2, 3].into_iter().for_each(|index| devnet.send_signal(index, Signal::CONT));
 }
+
+#[test]
+fn feed_of_a_past_period_needs_no_quorum() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let devnet = workspace.start_devnet("--accounts 8");
+    let (_process, caller) = start_gateway(&workspace, CREATE);
+    caller.wait_until_ready();
+    caller.post_transfers("within", create_body(0, 1, 5));
+    let path = format!("/v1/feed?to_time={}", jiff::Timestamp::now());
+    caller.post_transfers("after", create_body(0, 1, 6));
+    let expected = caller.get_json(&path);
+    assert_eq!(expected["is_final"], true, "{expected}");
+    devnet.kill_validators(&[2, 3]);
+    assert_eq!(caller.get_json(&path), expected);
+}

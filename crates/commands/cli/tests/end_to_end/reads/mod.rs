@@ -4,6 +4,7 @@ mod addresses;
 mod archives;
 mod audits;
 mod forgeries;
+mod liars;
 mod quotas;
 pub mod requests;
 mod system_faults;

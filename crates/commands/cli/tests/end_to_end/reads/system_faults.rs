@@ -119,6 +119,52 @@ fn replaced_quotas_that_no_validator_has_are_derived_from_archives() {
     check_balances_after_many_openings(ReplacedQuotas::LostEverywhere);
 }
 
+#[test]
+#[ignore = "needs the Debian package libfaketime"]
+fn pruned_feed_is_read_by_time_and_a_filter_hides_no_pruned_match() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let devnet = start_pruning_devnet(&workspace);
+    let pay = |wrapper, from, to, reference| {
+        let terms = format!("--from {from} --to {to} --amount 5 --reference {reference}");
+        run_wrapped(&workspace, wrapper, &format!("transfer {CLUSTER} {terms}"))["height"].clone()
+    };
+    pay("env", 0, 1, 1);
+    let start = jiff::Timestamp::now();
+    pay("env", 0, 1, 7001);
+    let end = jiff::Timestamp::now();
+    let pruned_height = pay("env", 0, 1, 2);
+    ["next", "last"].iter().for_each(|key| drop(open_wrapped_account(&workspace, "env", 0, key)));
+    let mut validators = start_wrapped_validators(&workspace, &devnet, |_| LATER.to_owned());
+    pay(LATER, 1, 0, 7001);
+    (0..4).for_each(|index| wait_until_pruned(&devnet, index, &pruned_height));
+    let run_feed = |options: &str| {
+        let command = format!("{LATER} {} feed {CLUSTER} --member 0 {options}", *BINARY);
+        let mut process = workspace.start_process(command.split(' '));
+        (process.wait_for_exit(), process.read_log())
+    };
+    let (code, log) = run_feed(&format!("--from-time {start} --to-time {end}"));
+    assert!(code == Some(0) && log.contains(r#""is_final":true"#), "{log}");
+    assert_eq!((log.matches("reference").count(), log.matches("7001\"").count()), (1, 1), "{log}");
+
+    validators[0].send_signal(Signal::TERM);
+    validators[0].wait_for_exit();
+    assert_eq!(run_feed("--reference 7001 --direction incoming").0, Some(0));
+    let (code, log) = run_feed("--reference 7001 --direction outgoing");
+    assert!(code == Some(1) && log.contains("the earlier heights are pruned"), "{log}");
+}
+
+#[test]
+#[ignore = "needs the Debian package libfaketime"]
+fn reader_with_a_fast_clock_lists_a_live_grant() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let _devnet = workspace.start_devnet("--accounts 8");
+    let expires_at = jiff::Timestamp::now() + jiff::SignedDuration::from_hours(1);
+    let terms = format!("--account 0 --grantee 1 --key grant --expires-at {expires_at}");
+    let saved = workspace.expect_json(0, &format!("grant create {CLUSTER} {terms}"));
+    let list = format!("grant list {CLUSTER} --member 0 --role owner");
+    assert_eq!(run_wrapped(&workspace, LATER, &list)["grants"][0]["grant_id"], saved["grant_id"]);
+}
+
 /// Pauses the validators meanwhile, so that none supplies another.
 fn delete_all_replaced_quotas(workspace: &Workspace, validators: &mut [Process; 4]) {
     for index in 0..4 {
