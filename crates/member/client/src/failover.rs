@@ -264,7 +264,9 @@ impl Client {
                         let next = route.select_validator(suspensions, |v| attempts.contains(v));
                         let is_next_healthy = next.is_some_and(|v| suspensions.get_fault(v).is_none());
                         launch_at = Instant::now();
-                        if !is_next_healthy {
+                        // The next attempt then goes to a validator that has already failed this call.
+                        let is_repeat = failed.len() + attempts.0.len() >= route.list_validators().len();
+                        if !is_next_healthy || is_repeat {
                             launch_at += add_jitter(backoff);
                             backoff = (backoff * 2).min(MAX_BACKOFF);
                         }

@@ -14,7 +14,8 @@ const MAX_RESPONSE_BYTES: usize = 16 << 20;
 
 impl Client {
     /// `search` may have any number of queries, and `timeout` applies to each call. Fails at once if the
-    /// member's validator cannot answer. The verified feed has the same payments.
+    /// member's validator cannot answer. The answer reaches the verified height, and the verified feed has
+    /// the same payments.
     pub async fn find_payments(
         &self,
         member: MemberIndex,
@@ -24,8 +25,8 @@ impl Client {
         let (validator, path) = (ValidatorIndex(member.0), paths::format_payment_search(member));
         let fail = |error: CallError| ClientError::Validator(validator, error);
         let (mut height, mut gap, mut matches) = (None::<Height>, None, BTreeMap::new());
+        let (after, min_height) = (search.after, search.min_height.max(self.get_verified_height()));
         for queries in search.queries.chunks(MAX_PAYMENT_QUERIES) {
-            let PaymentSearch { after, min_height, .. } = *search;
             let body = encode(&PaymentSearch { after, min_height, queries: queries.to_vec() });
             let call =
                 self.get_endpoint(validator).post_read(&path, body.into(), MAX_RESPONSE_BYTES);
@@ -41,7 +42,7 @@ impl Client {
             matches
                 .extend(found.matches.into_iter().map(|it| ((it.height, it.transfer.index), it)));
         }
-        let height = height.unwrap_or(search.min_height);
+        let height = height.unwrap_or(min_height);
         let matches = matches.into_values().filter(|found| found.height <= height).collect();
         Ok(PaymentMatches { height, gap, matches })
     }

@@ -369,12 +369,6 @@ fn parse_file(bytes: &[u8], query: &RunQuery) -> std::result::Result<PaymentFile
     let file = tracing::dispatcher::with_default(&tracing::Dispatch::none(), || {
         PaymentFile::parse_rows(bytes, query.get_totals(), MAX_REQUEST_OPERATIONS)
     })?;
-    if let Some(line_number) = file.get_paid_line_number() {
-        return Err(format!(
-            "line {line_number}: `status` is applied, so this is a report, and that row is paid; \
-             send only the rejected rows, which output=rejected returns"
-        ));
-    }
     if let Some(run) = file.get_source_run() {
         return Err(format!(
             "these are rejected rows of the run {run}, which may have paid them since; only \

@@ -247,7 +247,7 @@ impl DoubtBuilder<'_> {
             doubt.add_choice(Meaning::OtherRetry, "--key=ITS-NAME".to_owned());
         }
         doubt.add_choice(Meaning::PaidRows, format_flags(name, self.intent.is_repeat, true));
-        if matches.iter().any(|found| found.rule == Rule::Id) {
+        if matches.iter().any(|found| found.rule.compares_ids()) {
             doubt.details.push("no flag pays an id twice: give a new payment a new id".to_owned());
         } else if name.is_some() {
             doubt.add_choice(Meaning::NewRows, format_flags(name, true, false));

@@ -2,11 +2,11 @@
 
 use std::collections::HashMap;
 
+use silverbrook_api::{parse_reference_cell, parse_text_cell};
 use silverbrook_table::{Row, Schema, parse_table_with_titles};
 use silverbrook_types::limits::MAX_REQUEST_OPERATIONS;
 use silverbrook_types::{
     AccountId, Amount, Denial, Height, KeyDigest, Outcome, Reference, Transfer, format_cell,
-    parse_cell,
 };
 
 use crate::fingerprint::Fingerprint;
@@ -26,8 +26,6 @@ pub struct PaymentFile {
     pub(crate) payments: Vec<Payment>,
     /// Set for a file of rejected rows.
     pub(crate) origin: Option<Origin>,
-    /// The first line whose `status` is that of a paid row, as in a report.
-    paid_line_number: Option<usize>,
     /// Whether every row's `reason` is that `--skip-paid` has held it.
     is_held: bool,
     /// Set if the rows are the transfers of one command.
@@ -76,7 +74,7 @@ impl PaymentFile {
         totals: ControlTotals,
         max_row_count: usize,
     ) -> Result<Self, String> {
-        let (mut first_origin, mut paid_line_number, mut is_held) = (None, None, true);
+        let (mut first_origin, mut report_row, mut is_held) = (None, None, true);
         let skips_any_title = totals.amount.is_some() || totals.row_count.is_some();
         let rows = parse_table_with_titles(bytes, SCHEMA, skips_any_title, |row| {
             is_held &= row.get_text("reason").starts_with(POSSIBLE_DUPLICATE);
@@ -86,11 +84,18 @@ impl PaymentFile {
                             each run, and any new rows, in a file of their own"
                     .to_owned());
             }
-            if row.get_text("status") == Outcome::Applied.as_str() {
-                paid_line_number.get_or_insert(row.line_number);
+            if is_report_row(row) {
+                report_row
+                    .get_or_insert_with(|| (row.line_number, row.get_text("status").to_owned()));
             }
             parse_row(row, totals.amount.is_some())
         });
+        if let Some((line_number, status)) = report_row {
+            return Err(format!(
+                "line {line_number}: `status` is {status:.24}, so this is a report, whose rows may be paid and \
+                 have lost their ids; send the original file, or the file of --rejected or output=rejected"
+            ));
+        }
         let rows = rows.map_err(|error| error.to_string())?;
         if rows.len() > max_row_count {
             return Err(format!(
@@ -98,7 +103,7 @@ impl PaymentFile {
                 rows.len()
             ));
         }
-        Ok(Self { paid_line_number, is_held, ..Self::new(rows, first_origin.flatten())? })
+        Ok(Self { is_held, ..Self::new(rows, first_origin.flatten())? })
     }
 
     /// The error names `parameter` as the source of `expected`.
@@ -128,11 +133,6 @@ impl PaymentFile {
     /// The run that rejected the rows of this file.
     pub fn get_source_run(&self) -> Option<&RunName> {
         self.origin.as_ref()?.run.as_ref()
-    }
-
-    /// The first line that this file, if it is a report, lists as paid.
-    pub fn get_paid_line_number(&self) -> Option<usize> {
-        self.paid_line_number
     }
 
     /// The run that this file or `key` names. Held rows were never sent, so they may start another run.
@@ -183,14 +183,7 @@ impl PaymentFile {
             start += group.len();
             payments.push(payment);
         }
-        Ok(Self {
-            rows,
-            payments,
-            origin,
-            paid_line_number: None,
-            is_held: false,
-            call_class: None,
-        })
+        Ok(Self { rows, payments, origin, is_held: false, call_class: None })
     }
 
     /// A digest of the contents of all payments, in any order. `None` for a file of rejected rows, which is only a
@@ -261,7 +254,20 @@ pub fn explain_rejection(
     })
 }
 
+/// A report that has lost columns is still recognized by a paid row.
+fn is_report_row(row: &Row) -> bool {
+    ["line", "status", "height", "index"].iter().all(|column| row.has_column(column))
+        || row.get_text("status").eq_ignore_ascii_case(Outcome::Applied.as_str())
+}
+
 fn parse_row(row: &Row, has_control_total: bool) -> Result<PaymentRow, String> {
+    // Each prefix of an account's id is another account, and no control total covers it.
+    if let Some(column) = ["from", "to"].into_iter().find(|column| row.is_unterminated(column)) {
+        return Err(format!(
+            "the file ends in `{column}` without a line ending, so that account may be truncated; if \
+             the file is complete, add a line ending"
+        ));
+    }
     let parse_amount =
         if has_control_total { Row::parse_grouped_number } else { Row::parse_number };
     let transfer = Transfer {
@@ -272,12 +278,12 @@ fn parse_row(row: &Row, has_control_total: bool) -> Result<PaymentRow, String> {
         linked: row.parse_flag("linked")?,
     };
     let reference = parse_reference(row.get_text("reference"))?;
-    let id = Some(parse_text(row.get_text("id"))).filter(|id| !id.is_empty()).map(Box::from);
+    let id = Some(parse_text_cell(row.get_text("id"))).filter(|id| !id.is_empty()).map(Box::from);
     Ok(PaymentRow { line_number: row.line_number, transfer, reference, id })
 }
 
 fn parse_origin(row: &Row) -> Result<Option<Origin>, String> {
-    let text = parse_text(row.get_text("source_run"));
+    let text = parse_text_cell(row.get_text("source_run"));
     if text.is_empty() {
         let is_rejected_row = row.has_column("source_line");
         return Ok(is_rejected_row.then_some(Origin {
@@ -307,19 +313,9 @@ fn parse_reference(cell: &str) -> Result<Reference, String> {
                 .to_owned(),
         );
     }
-    let integer = [".0", ".00", ",0", ",00"].iter().find_map(|suffix| cell.strip_suffix(suffix));
-    let integer = integer.filter(|text| matches!(text.parse(), Ok(Reference::Number(_))));
-    match parse_text(integer.unwrap_or(cell)) {
+    match parse_reference_cell(cell) {
         text if text.is_empty() => Ok(Reference::default()),
         text => text.parse::<Reference>().map_err(|error| error.to_string()),
-    }
-}
-
-/// Also reads `="0004711"`, with which an export makes a spreadsheet keep a value as text.
-fn parse_text(cell: &str) -> String {
-    match cell.strip_prefix("=\"").and_then(|text| text.strip_suffix('"')) {
-        Some(text) => text.replace("\"\"", "\""),
-        None => parse_cell(cell),
     }
 }
 
@@ -343,6 +339,36 @@ mod tests {
         assert!(
             parse_file("from;to;amount\n0;1;1.000\n", Some(1)).unwrap_err().contains("sum to 1000")
         );
+    }
+
+    #[test]
+    fn file_without_a_final_line_ending_is_refused_only_if_it_ends_in_an_account() {
+        for (text, expected_column) in [
+            ("amount,from,to\n5,0,31", Some("`to`")),
+            ("to;amount;from\r\n3;5;0\r\n3;6;1", Some("`from`")),
+            ("amount,from,to\n5,0,31\n", None),
+            ("amount,from,to\r5,0,31\r", None),
+            ("amount,from,to,\n5,0,31,", None),
+            ("from,to,amount\n0,31,5", None),
+            ("amount,from,to,reference\n5,0,31,A", None),
+        ] {
+            let error = parse_file(text, None).err();
+            let column = error.as_ref().map(|it| it.split(' ').nth(6).unwrap());
+            assert_eq!(column, expected_column, "{text:?}: {error:?}");
+        }
+    }
+
+    #[test]
+    fn report_is_refused_whatever_its_statuses() {
+        let header = crate::list_report_columns("paid_now").join(",");
+        for text in [
+            format!("{header}\n2,0,1,5,A,false,unknown,,false,,,\n"),
+            format!("{header}\n2,0,1,5,A,false,possible_duplicate,,false,,,\n"),
+            "from,to,amount,status\n0,1,5,open\n0,1,6,applied\n".to_owned(),
+        ] {
+            assert!(parse_file(&text, None).unwrap_err().contains("is a report"), "{text}");
+        }
+        assert!(parse_file("from,to,amount,status\n0,1,5,open\n", None).is_ok());
     }
 
     #[test]

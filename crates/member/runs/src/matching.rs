@@ -91,6 +91,13 @@ impl Class {
     }
 }
 
+impl Rule {
+    /// Whether this is rule 1, which no flag waives.
+    pub fn compares_ids(self) -> bool {
+        matches!(self, Self::Id | Self::IdSpelling)
+    }
+}
+
 impl TransferSet {
     pub fn new<'a>(transfers: impl IntoIterator<Item = &'a SavedTransfer>) -> Self {
         let entries = transfers.into_iter().flat_map(|saved| {
@@ -106,7 +113,7 @@ impl Matcher<'_> {
     pub fn find_matches(&self, payments: &[&Payment]) -> Result<Vec<Match>> {
         let queries = payments.iter().flat_map(|payment| iterate_queries(self.file, payment));
         let mut queries =
-            queries.filter(|(query, _)| !self.is_repeat || query.rule == Rule::Id).collect_vec();
+            queries.filter(|(query, _)| !self.is_repeat || query.rule.compares_ids()).collect_vec();
         queries.sort_unstable();
         if let Some(index) = self.index {
             index.check_fingerprints(queries.iter().map(|(query, _)| query.fingerprint))?;

@@ -14,8 +14,8 @@ pub const WOULD_APPLY: &str = "would_apply";
 
 /// The status of a row that `--skip-paid` holds.
 pub const POSSIBLE_DUPLICATE: &str = "possible_duplicate";
-const HELD_REASON: &str = "it matches an earlier payment; delete it if it is paid, or else submit it with --repeat, \
-                           and with a new id if its id was used";
+const HELD_REASON: &str = "it matches an earlier payment; delete it from the file of --rejected if it is paid, or \
+                           else submit that file with --repeat, and with a new id if its id was used";
 
 /// What a report says about one row.
 pub struct RowReport {

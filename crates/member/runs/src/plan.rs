@@ -216,10 +216,13 @@ fn find_identical_payment(
     row_index: usize,
     counted: &mut HashSet<i64>,
 ) -> Result<Option<SavedTransfer>> {
-    let Some(id) = payment.get_row_id(row_index).filter(|id| id.recorded.is_strict) else {
+    let (row, mut found) = (&file.rows[row_index], None);
+    // A bare number may only number the rows of each file, among which a fixed rent recurs.
+    let is_number = row.id.as_deref().is_some_and(|text| text.parse::<u64>().is_ok());
+    let Some(id) = payment.get_row_id(row_index).filter(|id| id.recorded.is_strict && !is_number)
+    else {
         return Ok(None);
     };
-    let (row, mut found) = (&file.rows[row_index], None);
     // A row of an earlier format has this id's key only if it has the same text.
     for (fingerprint, class) in
         [(id.recorded.fingerprint, Class::StrictRow), (compute_key_fingerprint(id.key), Class::Row)]

@@ -44,6 +44,12 @@ impl Row<'_> {
         self.body.header.find_column(column).is_some()
     }
 
+    /// Whether the file ends in the value of `column`, without a line ending. A truncated file does.
+    pub fn is_unterminated(&self, column: &str) -> bool {
+        !self.source.ends_with('\n')
+            && self.body.header.find_column(column) == self.record.len().checked_sub(1)
+    }
+
     fn convert_number<T: TryFrom<u64>>(
         &self,
         column: &str,

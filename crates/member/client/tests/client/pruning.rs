@@ -5,12 +5,15 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
-use axum::extract::Query;
+use axum::extract::{Query, State};
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use axum::{Json, Router};
-use silverbrook_api::{Cursor, ErrorCode, FeedPage, FeedQuery, Problem, StatementQuery, paths};
+use silverbrook_api::{
+    Cursor, ErrorCode, FeedPage, FeedQuery, PaymentMatches, PaymentQuery, PaymentSearch, Problem,
+    StatementQuery, paths,
+};
 use silverbrook_client::{Client, ClientError, Endpoint, HistoryReader, LaneReader, VerifiedPage};
 use silverbrook_mock_ledger::{Behaviour, start_ledger};
 use silverbrook_types::{
@@ -264,4 +267,48 @@ async fn start_ledger_with_link(behaviours: [Behaviour; 4]) -> Client {
 async fn read_lane(client: &Client) -> Result<VerifiedPage, ClientError> {
     let reader = LaneReader::new(client, MemberIndex(0), Lane::Keys).with_timeout(LONG_TIMEOUT);
     reader.read_page(LaneStart { after: Height(0), since_ms: 0 }, Duration::ZERO).await
+}
+
+#[tokio::test]
+async fn validators_that_have_pruned_are_asked_again_only_after_a_backoff() {
+    const MAX_CALL_COUNT: usize = 100;
+    let (honest, call_count) = (start_pruned_ledger(Behaviour::Honest).await, Arc::default());
+    let refuse_call = async |State(call_count): State<Arc<AtomicUsize>>| {
+        call_count.fetch_add(1, Ordering::Relaxed);
+        let problem = Problem::new(ErrorCode::HistoryPruned, "pruned");
+        (StatusCode::GONE, Json(Problem { min_since_ms: Some(1), ..problem }))
+    };
+    let pruned = Router::new().fallback(refuse_call).with_state(Arc::clone(&call_count));
+    let silent = Router::new().fallback(std::future::pending::<()>);
+    let urls = serve_routers([silent, pruned.clone(), pruned.clone(), pruned]).await;
+    let client = Client::new(honest.genesis().clone(), &urls).unwrap();
+    _ = tokio::time::timeout(Duration::from_secs(3), read_lane(&client)).await;
+    assert!(call_count.load(Ordering::Relaxed) <= MAX_CALL_COUNT, "{call_count:?} calls");
+}
+
+#[tokio::test]
+async fn payment_search_below_the_verified_height_fails() {
+    let honest = start_pruned_ledger(Behaviour::Honest).await;
+    let answer = PaymentMatches { height: Height(1), ..PaymentMatches::default() };
+    let router = Router::new().fallback(async move || silverbrook_types::encode(&answer));
+    let urls = serve_routers([(); 4].map(|()| router.clone())).await;
+    let client = Client::new(honest.genesis().clone(), &urls).unwrap();
+    let queries = vec![PaymentQuery::Reference { to: AccountId(1), reference: "A".to_owned() }];
+    let search = PaymentSearch { queries, ..PaymentSearch::default() };
+    for (verified_height, is_answered) in [(1, true), (2, false)] {
+        client.raise_verified_height(Height(verified_height));
+        let result = client.find_payments(MemberIndex(0), &search, LONG_TIMEOUT).await;
+        assert_eq!(result.is_ok(), is_answered, "{result:?}");
+    }
+}
+
+/// Returns the URL of each.
+async fn serve_routers(routers: [Router; 4]) -> Vec<String> {
+    let mut urls = Vec::new();
+    for router in routers {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        urls.push(format!("http://{}", listener.local_addr().unwrap()));
+        tokio::spawn(axum::serve(listener, router).into_future());
+    }
+    urls
 }

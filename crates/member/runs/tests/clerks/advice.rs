@@ -30,9 +30,7 @@ impl Clerk<'_> {
             log.push(format!("{command}\n{text}{result:?}"));
             match result {
                 Ok((_, held)) if held.contains(POSSIBLE_DUPLICATE) => {
-                    assert!(
-                        held.contains("delete it if it is paid, or else submit it with --repeat")
-                    );
+                    assert!(held.contains("or else submit that file with --repeat"));
                     *self.counts.entry("advice for held rows").or_default() += 1;
                     (command, text) = (" --repeat".to_owned(), self.delete_paid_rows(&held));
                 }

@@ -11,6 +11,7 @@ use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use silverbrook_api::{
     MAX_MATCHES_PER_QUERY, PaymentMatch, PaymentMatches, PaymentQuery, PaymentSearch,
+    normalize_reference,
 };
 use silverbrook_client::{ClientError, DEFAULT_EXPIRY, EpochId};
 use silverbrook_executor::compute_outcomes;
@@ -340,11 +341,15 @@ impl Ledger for MockLedger {
         let list_newest = |(query, has_key): (&PaymentQuery, bool)| {
             let is_match = |PaymentMatch { transfer: entry, .. }: &&PaymentMatch| match query {
                 PaymentQuery::Reference { to, reference } => {
-                    let actual =
-                        Reference::new(entry.transfer.reference, entry.text_reference.as_ref());
-                    entry.transfer.to == *to && actual.to_string() == *reference
+                    entry.transfer.to == *to && entry.get_reference().to_string() == *reference
                 }
-                PaymentQuery::Amount { to, amount, .. } => {
+                PaymentQuery::NormalizedReference { to, reference } => {
+                    entry.transfer.to == *to
+                        && normalize_reference(&entry.get_reference().to_string()) == *reference
+                }
+                PaymentQuery::KeylessAmount { .. } if has_key => false,
+                PaymentQuery::Amount { to, amount, .. }
+                | PaymentQuery::KeylessAmount { to, amount, .. } => {
                     (entry.transfer.to, entry.transfer.amount) == (*to, *amount)
                 }
             };

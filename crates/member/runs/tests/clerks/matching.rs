@@ -105,19 +105,18 @@ async fn skip_paid_counts_only_an_identical_row_with_a_strict_id() {
 
 #[tokio::test(start_paused = true)]
 async fn skip_paid_holds_a_row_whose_id_only_numbers_the_rows_of_its_file() {
-    for (rows, is_paid) in [
-        ("0,3,5,Rent January,1", true),
-        ("0,3,5,Rent February,1", false),
-        ("0,3,5,,1", false),
-        ("1,3,5,Rent January,1", false),
-        ("0,3,5,Rent January,1,true\n0,4,6,Fee,2", false),
+    for rows in [
+        "0,3,5,Rent January,1",
+        "0,3,5,Rent February,1",
+        "0,3,5,,1",
+        "1,3,5,Rent January,1",
+        "0,3,5,Rent January,1,true\n0,4,6,Fee,2",
     ] {
         let host = Host::new();
         host.expect_rows("january", "0,3,5,Rent January,1\n0,4,6,Fee,2", Ok(2)).await;
         for command in ["february --skip-paid", "february --skip-paid --repeat"] {
             let state = host.send_file(command, &format_file(rows)).await.unwrap().1.rows[0];
-            let expected = (is_paid.then_some(Payer::Other), !is_paid);
-            assert_eq!((state.get_payer(), state == RowState::Held), expected, "{rows}");
+            assert_eq!(state, RowState::Held, "{rows}");
         }
         assert_eq!(host.ledger.get_balance(3), 5);
     }

@@ -130,7 +130,7 @@ impl Index {
                 break;
             }
         }
-        let run = writer.finish()?;
+        let run = writer.finish(self.extension)?;
         let mut table = self.table.write();
         if parts.iter().all(|part| table.contains(part)) {
             parts.iter().for_each(|part| table.remove(part));

@@ -36,6 +36,8 @@ const QUERY_BUFFER_FACTOR: usize = 4;
 
 pub(crate) struct Index {
     directory: Directory,
+    /// Of the runs' file names.
+    extension: &'static str,
     buffer_entries: usize,
     /// Never held during I/O.
     table: RwLock<Table>,
@@ -71,10 +73,19 @@ enum Source {
 
 impl Index {
     pub fn open(directory: Directory, buffer_entries: usize) -> Result<Self> {
+        Self::open_with_extension(directory, buffer_entries, RUN_EXTENSION)
+    }
+
+    /// Deletes the runs whose names lack `extension`.
+    pub fn open_with_extension(
+        directory: Directory,
+        buffer_entries: usize,
+        extension: &'static str,
+    ) -> Result<Self> {
         let mut runs = Vec::new();
         for name in directory.list()? {
             match tolerate_loss(Run::open(&directory, &name))? {
-                Some(run) if name.contains(RUN_EXTENSION) => runs.push(run),
+                Some(run) if name.contains(extension) => runs.push(run),
                 _ => directory.remove(&name)?,
             }
         }
@@ -88,7 +99,7 @@ impl Index {
                 table.insert(run.into());
             }
         }
-        Ok(Self { directory, buffer_entries, table: table.into() })
+        Ok(Self { directory, extension, buffer_entries, table: table.into() })
     }
 
     /// Collects parts backwards from `last_height` until `is_enough(first height, its timestamp)`

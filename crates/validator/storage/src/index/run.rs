@@ -186,11 +186,11 @@ impl RunWriter {
         self.write_pages(PAYLOAD_BYTES / 3)
     }
 
-    pub fn finish(mut self) -> Result<Run> {
+    pub fn finish(mut self, extension: &str) -> Result<Run> {
         self.write_pages(0)?;
         self.file.append_frame(&encode(&self.trailer))?;
         // A random suffix keeps a rebuilt run apart from a damaged one that is still being read.
-        let extension = format!("{RUN_EXTENSION}.{:08x}", rand::random::<u32>());
+        let extension = format!("{extension}.{:08x}", rand::random::<u32>());
         let name = format_range_name(&self.trailer.heights, &extension);
         self.file.publish(&name)?;
         Run::open(&self.directory, &name)

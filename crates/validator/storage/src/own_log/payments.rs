@@ -8,6 +8,7 @@ use borsh::BorshSerialize;
 use rangemap::RangeSet;
 use silverbrook_api::{
     MAX_MATCHES_PER_QUERY, PaymentMatch, PaymentMatches, PaymentQuery, PaymentSearch,
+    normalize_reference,
 };
 use silverbrook_types::{
     AccountId, Amount, ChainIndex, Height, KeyedRequest, LaneLink, MemberIndex, Reference,
@@ -21,6 +22,8 @@ use crate::index::{compute_payment_key, get_chain_key};
 use crate::query::compute_cost;
 use crate::{Result, Storage, StorageError};
 
+/// Of the files of the own index. It changes with the terms that are indexed, so that older files are rebuilt.
+pub(super) const PAYMENT_RUN_EXTENSION: &str = "payments2";
 /// Bounds the batches without an indexed page that one search decodes, in operations.
 const MAX_SCAN_COST: usize = 8_000_000;
 const MAX_SCANNED_BATCHES: usize = 8192;
@@ -32,6 +35,8 @@ const MAX_STEP_PAGES: usize = 256;
 enum Term {
     Reference(AccountId, String, bool),
     Amount(AccountId, Amount, bool),
+    /// Only for a reference that differs from its normalized form.
+    NormalizedReference(AccountId, String, bool),
 }
 
 type MatchesByPosition = BTreeMap<(Height, u32), PaymentMatch>;
@@ -179,16 +184,25 @@ impl Matches {
     fn new(member: MemberIndex, queries: &[PaymentQuery]) -> Self {
         let mut terms = HashMap::new();
         for (query, has_key) in itertools::iproduct!(queries, [false, true]) {
-            let (term, since_ms) = match *query {
+            let mut add_term = |term, since_ms: u64| {
+                let (earliest_ms, _) = terms.entry(term).or_insert((since_ms, BTreeMap::new()));
+                *earliest_ms = since_ms.min(*earliest_ms);
+            };
+            match *query {
                 PaymentQuery::Reference { to, ref reference } => {
-                    (Term::Reference(to, reference.clone(), has_key), 0)
+                    add_term(Term::Reference(to, reference.clone(), has_key), 0);
+                }
+                PaymentQuery::NormalizedReference { to, ref reference } => {
+                    add_term(Term::Reference(to, reference.clone(), has_key), 0);
+                    add_term(Term::NormalizedReference(to, reference.clone(), has_key), 0);
                 }
                 PaymentQuery::Amount { to, amount, since_ms } => {
-                    (Term::Amount(to, amount, has_key), since_ms)
+                    add_term(Term::Amount(to, amount, has_key), since_ms);
                 }
-            };
-            let (earliest_ms, _) = terms.entry(term).or_insert((since_ms, BTreeMap::new()));
-            *earliest_ms = since_ms.min(*earliest_ms);
+                PaymentQuery::KeylessAmount { to, amount, since_ms } => {
+                    add_term(Term::Amount(to, amount, false), since_ms);
+                }
+            }
         }
         Self { member, terms }
     }
@@ -212,7 +226,7 @@ impl Matches {
     }
 }
 
-/// Calls `visit` with each term of each payment in `heights` that `member` made outside a run.
+/// Calls `visit` with each term of each payment in `heights` from an account of `member` or signed by it, outside a run.
 fn visit_payments(
     member: MemberIndex,
     links: &Links,
@@ -224,10 +238,11 @@ fn visit_payments(
         for transfer in &link.entries {
             let request = (link.height, transfer.request.id);
             // A request with a row guard is in both lanes, and may hold the calls of programs.
-            let has_key = keyed.contains(&request);
-            if transfer.request.member != member
+            let is_signer = transfer.request.member == member;
+            let has_key = is_signer && keyed.contains(&request);
+            if !is_signer && transfer.get_payer() != Some(member)
                 || !transfer.outcome.is_payment()
-                || !has_key && rows.contains(&request)
+                || is_signer && !has_key && rows.contains(&request)
             {
                 continue;
             }
@@ -237,7 +252,12 @@ fn visit_payments(
                 (link.height, link.timestamp_ms, transfer.clone());
             let payment = PaymentMatch { height, timestamp_ms, has_key, transfer };
             if reference != Reference::Number(0) {
-                visit(Term::Reference(to, reference.to_string(), has_key), &payment);
+                let text = reference.to_string();
+                let normalized = normalize_reference(&text);
+                if normalized != text {
+                    visit(Term::NormalizedReference(to, normalized, has_key), &payment);
+                }
+                visit(Term::Reference(to, text, has_key), &payment);
             }
             visit(Term::Amount(to, amount, has_key), &payment);
         }

@@ -9,6 +9,7 @@ use parking_lot::Mutex;
 use silverbrook_types::{Height, LaneTable, MemberIndex};
 
 use super::filling::find_replay_start;
+use super::payments::PAYMENT_RUN_EXTENSION;
 use super::segment::MAX_SEGMENT_HEIGHTS;
 use super::writer::LogWriter;
 use super::{Links, OWN_INDEX_NAME, OwnLog, write_member};
@@ -51,7 +52,11 @@ impl Storage {
         log.directory.prepare()?;
         index.prepare()?;
         log.reload_segments(&store.history)?;
-        let index = Index::open(index, store.options.index_buffer_entries)?;
+        let index = Index::open_with_extension(
+            index,
+            store.options.index_buffer_entries,
+            PAYMENT_RUN_EXTENSION,
+        )?;
         _ = store.own_log.set(LiveLog {
             log,
             index,

@@ -100,12 +100,17 @@ fn check_search(ledger: &Ledger, storage: &Storage, member: MemberIndex) {
         let since_ms = ledger.get_batch(height.0.div_ceil(2)).header().timestamp_ms;
         for query in [
             PaymentQuery::Reference { to, reference: reference.to_string() },
+            PaymentQuery::NormalizedReference { to, reference: reference.to_string() },
             PaymentQuery::Amount { to, amount, since_ms },
+            PaymentQuery::KeylessAmount { to, amount, since_ms },
         ] {
             let matching = feed.iter().filter(is_payment).filter(|(other_height, other)| {
                 let is_equal = match query {
-                    PaymentQuery::Reference { .. } => other.get_reference() == reference,
-                    PaymentQuery::Amount { .. } => {
+                    PaymentQuery::Reference { .. } | PaymentQuery::NormalizedReference { .. } => {
+                        other.get_reference() == reference
+                    }
+                    PaymentQuery::KeylessAmount { .. } if has_key(*other_height) => false,
+                    PaymentQuery::Amount { .. } | PaymentQuery::KeylessAmount { .. } => {
                         other.transfer.amount == amount && other_height.0 >= height.0.div_ceil(2)
                     }
                 };
