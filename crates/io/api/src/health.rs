@@ -37,6 +37,7 @@ pub enum DiagnosisKind {
     Banned,
     Paused,
     NoQuorum,
+    NoProver,
     Booting,
     Recovering,
     CatchingUp,

@@ -110,7 +110,7 @@ pub struct ValidatorHealth {
     pub missing: Vec<ValidatorIndex>,
     #[schema(value_type = Vec<u16>)]
     pub banned: Vec<ValidatorIndex>,
-    /// How many more voters may stop before finality does. Negative without a quorum.
+    /// How many more validators may stop before finality does, for lack of votes or of a prover. Negative without a quorum.
     pub quorum_margin: i64,
     /// Each validator that has a fault, this one included.
     #[serde(default)]

@@ -28,7 +28,7 @@ use tokio_rustls::{LazyConfigAcceptor, TlsConnector, TlsStream};
 use crate::{NetworkConfig, NetworkError, PeerConfig};
 
 /// The version of the handshake, the chunks, the messages in them and the rules for a valid batch.
-const PROTOCOL_VERSION: u16 = 6;
+const PROTOCOL_VERSION: u16 = 7;
 /// The DER encodings of an Ed25519 secret and public key, up to the 32 key bytes (RFC 8410).
 const SECRET_KEY_PREFIX: &[u8] =
     b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20";

@@ -82,6 +82,22 @@ impl Assessment<'_> {
         self.list_reporters(predicate).len() > self.get_max_faulty()
     }
 
+    /// The running validators, this one included, whose state satisfies `has_duty`.
+    pub fn count_running(&self, has_duty: impl Fn(ReportedState) -> bool) -> usize {
+        let states = self.list_reports().map(|(_, received)| received.message.report.state);
+        let is_running =
+            |state: &ReportedState| !state.is_replica_blocked && !state.is_disk_blocked;
+        states
+            .chain([self.observations.state])
+            .filter(is_running)
+            .filter(|&it| has_duty(it))
+            .count()
+    }
+
+    pub fn count_provers(&self) -> usize {
+        self.count_running(|state| !state.lacks_prover)
+    }
+
     fn get_max_faulty(&self) -> usize {
         self.observations.names.len() - self.observations.quorum
     }
@@ -125,13 +141,14 @@ impl Assessment<'_> {
         let voting = names.len() - impaired.iter().filter(|entry| !entry.can_vote).count();
         let missing =
             impaired.iter().filter(|entry| entry.faults.contains(&ValidatorFault::Missing));
+        let spare_prover_count = self.count_provers().saturating_sub(1);
         ValidatorHealth {
             count: names.len(),
             quorum: *quorum,
             voting,
             missing: missing.map(|entry| entry.validator).collect(),
             banned: banned.clone(),
-            quorum_margin: voting as i64 - *quorum as i64,
+            quorum_margin: (voting as i64 - *quorum as i64).min(spare_prover_count as i64),
             impaired,
         }
     }

@@ -37,6 +37,7 @@ pub(crate) fn diagnose_status(status: &NodeStatus, assessment: &Assessment) -> V
     diagnoser.check_clocks();
     diagnoser.check_own_process();
     diagnoser.check_quorum();
+    diagnoser.check_duties();
     diagnoser.check_recovery();
     diagnoser.check_progress();
     diagnoser.check_peers();
@@ -209,6 +210,28 @@ impl<'a> Diagnoser<'a> {
         }
     }
 
+    /// A duty needs more validators than may still fail. Without a quorum, too few reports arrive to tell.
+    fn check_duties(&mut self) {
+        let ValidatorHealth { quorum, voting, .. } = self.status.validators;
+        let Some(spare_voter_count) = voting.checked_sub(quorum) else { return };
+        let advice = "Start the stopped ones, or give more validators prover threads and memory.";
+        let prover_count = self.assessment.count_provers();
+        let aggregator_count = self.assessment.count_running(|state| !state.lacks_aggregator);
+        if prover_count == 0 {
+            let message = format!(
+                "No prover: no running validator makes batch proofs, so no transfer is saved. {advice}"
+            );
+            self.add_critical(DiagnosisKind::NoProver, message);
+        } else if prover_count.min(aggregator_count) <= spare_voter_count {
+            let message = format!(
+                "Few provers: {prover_count} running validators make batch proofs and \
+                 {aggregator_count} aggregate them, while {spare_voter_count} may fail. Without the \
+                 former the ledger stops, and without the latter its audit. {advice}"
+            );
+            self.add_warning(DiagnosisKind::NoMargin, message);
+        }
+    }
+
     fn check_recovery(&mut self) {
         let Heights { applied, finalized, highest_certified, .. } = self.status.heights;
         let phase = self.assessment.observations.state.phase;
@@ -335,6 +358,7 @@ impl<'a> Diagnoser<'a> {
                     DiagnosisKind::Banned => Some("this validator is banned"),
                     DiagnosisKind::Paused => Some("this validator's links are paused"),
                     DiagnosisKind::NoQuorum => Some("work is waiting for a quorum"),
+                    DiagnosisKind::NoProver => Some("work is waiting for a prover"),
                     _ => None,
                 }
             });

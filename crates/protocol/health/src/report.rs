@@ -35,6 +35,9 @@ pub struct ReportedState {
     pub is_stalled: bool,
     pub has_history_gap: bool,
     pub is_disk_low: bool,
+    /// It makes no batch proofs, by its configuration or for lack of memory.
+    pub lacks_prover: bool,
+    pub lacks_aggregator: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

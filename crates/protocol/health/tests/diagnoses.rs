@@ -178,6 +178,30 @@ fn one_stopped_and_two_wiped_validators_of_seven_leave_no_quorum() {
 }
 
 #[test]
+fn margin_counts_the_provers_and_a_halt_without_one_names_that_cause() {
+    let mut cluster = Cluster::new();
+    cluster.validators[..4].iter_mut().for_each(|voter| voter.state.lacks_prover = true);
+    assert_eq!(cluster.expect_diagnoses(0, &[], &[]).validators.quorum_margin, 2);
+    cluster.validators[..6].iter_mut().for_each(|voter| voter.state.lacks_prover = true);
+    for index in [0, 6] {
+        let status = cluster.expect_diagnoses(index, &[], &[NoMargin]);
+        assert_eq!(status.validators.quorum_margin, 0);
+        assert_mentions(&status, "1 running validators make batch proofs and 7 aggregate");
+    }
+    cluster.stop_validator(6);
+    cluster.validators[0].status.stalled_ms = 20_000;
+    let status = cluster.expect_diagnoses(0, &[NoProver, Stalled], &[]);
+    assert_eq!(status.diagnoses[1], "Stalled for 20 s: work is waiting for a prover.");
+}
+
+#[test]
+fn aggregators_that_may_all_fail_cause_a_warning_and_leave_the_margin() {
+    let mut cluster = Cluster::new();
+    cluster.validators[..5].iter_mut().for_each(|voter| voter.state.lacks_aggregator = true);
+    assert_eq!(cluster.expect_diagnoses(0, &[], &[NoMargin]).validators.quorum_margin, 2);
+}
+
+#[test]
 fn connected_peer_counts_only_if_it_can_vote() {
     type Case = (fn(&mut Validator), ValidatorFault, usize);
     let cases: [Case; 8] = [

@@ -161,6 +161,8 @@ pub(crate) fn collect_observations(handles: &Handles) -> Observations {
         is_isolated,
         is_stalled: view.get_stalled_ms() >= STALL_THRESHOLD_MS,
         has_history_gap: find_history_gap(handles).is_some(),
+        lacks_prover: handles.config.threads.get_prover_count() == 0,
+        lacks_aggregator: handles.config.threads.get_aggregator_count() == 0,
         is_disk_low: disk.available_bytes < disk.total_bytes / 100 * LOW_DISK_PERCENT,
     };
     let get_name = |validator: ValidatorIndex| {

@@ -28,4 +28,9 @@ fn validators_that_only_vote_make_no_proof_and_follow_the_aggregate() {
         let has_stage = |stage| metrics.contains(&format!("stage=\"{stage}\""));
         assert_eq!(["proving", "aggregation"].map(has_stage), [index == 3; 2], "validator {index}");
     }
+    assert_eq!(workspace.get_status()["validators"]["quorum_margin"], 0);
+    devnet.kill_validators(&[3]);
+    wait_until("the status names the missing prover", || {
+        workspace.get_status()["problems"][0]["kind"] == "no_prover"
+    });
 }
