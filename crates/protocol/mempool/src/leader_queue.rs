@@ -258,10 +258,7 @@ impl LeaderQueue {
             return;
         }
         self.searched_at_ms = finalized.header().timestamp_ms;
-        let reused = (self.pending.iter())
-            .filter(|(_, delivery)| history.is_recently_finalized(delivery.request.request.key));
-        let positions: Vec<_> = reused.map(|(position, _)| position).collect();
-        positions.into_iter().for_each(|position| self.remove_pending(now, position, false));
+        self.remove_matching(now, |request| history.is_recently_finalized(request.key));
     }
 
     /// Selects requests for the next batch, at `timestamp_ms`. Any prefix of the result is a fair
@@ -313,7 +310,17 @@ impl LeaderQueue {
 
     /// For a validator that does not lead. Senders forward their requests to each new leader.
     pub fn remove_all(&mut self, now: Time) {
-        let positions: Vec<_> = self.pending.iter().map(|(position, _)| position).collect();
+        self.remove_matching(now, |_| true);
+    }
+
+    /// For the next leader, which keeps its queue but selects nothing from it.
+    pub fn remove_expired(&mut self, now: Time) {
+        self.remove_matching(now, |request| request.expiry_ms < now.unix_ms);
+    }
+
+    fn remove_matching(&mut self, now: Time, is_match: impl Fn(&Request) -> bool) {
+        let matches = self.pending.iter().filter(|(_, held)| is_match(&held.request.request));
+        let positions: Vec<_> = matches.map(|(position, _)| position).collect();
         positions.into_iter().for_each(|position| self.remove_pending(now, position, false));
     }
 

@@ -401,6 +401,7 @@ impl<'a> Driver<'a> {
         let is_warming_up = !self.workers.prover.is_warm() && self.replica.is_in_prover_pool();
         let mut view = self.handles.replica_view.write();
         self.published_ordered_height = status.ordered_height;
+        view.ready_epoch = status.is_ready.then(|| self.replica.epoch()).or(view.ready_epoch);
         view.update(status);
         view.is_warming_up = is_warming_up;
     }

@@ -11,7 +11,7 @@ use silverbrook_health::{Observations, ReportExchange, ReportedState, VotingPhas
 use silverbrook_network::Network;
 use silverbrook_replica::{Phase, Status};
 use silverbrook_storage::Storage;
-use silverbrook_types::{Committee, Height, Round, ValidatorIndex};
+use silverbrook_types::{Committee, Epoch, Height, Round, ValidatorIndex};
 use tokio::sync::watch;
 
 use crate::NodeConfig;
@@ -51,6 +51,8 @@ pub(crate) struct ReplicaView {
     /// While the replica is ready, the finalized height at which it became so. No read returns a
     /// lower height.
     pub ready_height: Option<Height>,
+    /// The last epoch in which a replica of this process was ready.
+    pub ready_epoch: Option<Epoch>,
     /// Whether the validator is on proving duty and its working memory is not yet mapped.
     pub is_warming_up: bool,
     /// Whether the member has approved a restart that is not yet in force here.

@@ -493,3 +493,21 @@ fn offered_quotas_are_accepted_only_with_the_certified_state_root() {
     assert!(!is_accepted(&[&[], &[quota + 1], &[quota, 0], &[u32::MAX]]));
     assert!(is_accepted(&[&[quota - 1], &[quota]]));
 }
+
+/// The read store is still at genesis while it loads the snapshot of an earlier sync.
+#[test]
+#[ignore = "known failure: the sync starts at the read store's height"]
+fn sync_fetches_no_height_that_storage_holds() {
+    const OWN_HEIGHT: usize = 280;
+    let source = Source::generate(250, None);
+    let (_directory, storage) = open_storage(&source.epochs);
+    storage.append(&source.records[..OWN_HEIGHT]).unwrap();
+    let check_height: Behaviour = |_, response| {
+        if let Response::Batches { first_height, .. } = &response {
+            assert!(first_height.0 > OWN_HEIGHT as u64, "height {first_height} was fetched");
+        }
+        Some(response)
+    };
+    source.sync(&storage, &[check_height; 3]).unwrap();
+    source.check_synced(&storage);
+}

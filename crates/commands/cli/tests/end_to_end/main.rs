@@ -3,6 +3,7 @@
 mod access;
 mod audited_history;
 mod bad_input;
+mod catch_up;
 mod ceremony;
 mod commands;
 mod compatibility;
@@ -12,6 +13,7 @@ mod gateway;
 mod harness;
 mod health;
 mod host_names;
+mod memory;
 mod path_encoding;
 mod payments;
 mod reads;

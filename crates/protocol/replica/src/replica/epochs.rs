@@ -116,7 +116,7 @@ impl Replica {
             Self::with_finality(context, config, finality, voting_state, self.rng.random(), now)?;
         next.shared.consensus.continue_from(&self.shared.consensus);
         next.outbox.continue_from(&self.outbox);
-        next.boot_height = self.boot_height;
+        (next.boot_height, next.was_ready) = (self.boot_height, self.was_ready);
         // The first leader owes a batch, so that an absent one is replaced at once.
         next.heartbeat.handle_request(now, true);
         next.complaint_counts = take(&mut self.complaint_counts);

@@ -141,6 +141,8 @@ impl Replica {
     fn count_pending_operations(&self) -> usize {
         let chain = self.shared.batches.iterate_branch(self.shared.batches.get_tip().id);
         let ordered_count: usize = chain.map(|batch| batch.operation_count).sum();
-        self.forwarder.count_operations().max(ordered_count + self.queue.count_operations())
+        // The senders of what a follower has queued forward it to the leader too.
+        let queued_count = self.leader.as_ref().map_or(0, |_| self.queue.count_operations());
+        self.forwarder.count_operations().max(ordered_count + queued_count)
     }
 }

@@ -28,6 +28,24 @@ fn flood_with_requests(duration_ms: u64, is_leader: bool) -> (usize, u64) {
     (byte_count, honest_count)
 }
 
+/// The peak load adds 29 heights a second.
+#[test]
+#[ignore = "known failure: all peers together serve 46 heights a second"]
+fn b4_lagging_validator_may_request_three_times_the_heights_of_the_peak_load() {
+    for size in [16, 400] {
+        let mut budgets = PeerBudgets::new(&create_committee(size));
+        let mut count_requests = |period_ms: std::ops::Range<u64>| {
+            let attempts = (period_ms.step_by(10).map(create_time))
+                .flat_map(|now| (1..size).map(move |peer| (now, ValidatorIndex(peer))));
+            attempts.filter(|&(now, peer)| budgets.try_acquire_history_request(now, peer)).count()
+        };
+        // The first minute uses up the bursts.
+        count_requests(0..60_000);
+        let rate = count_requests(60_000..120_000) / 60;
+        assert!(rate >= 90, "{size} validators serve {rate} heights a second");
+    }
+}
+
 #[test]
 fn b4_answers_to_a_faulty_third_take_a_small_part_of_the_link_from_the_first_second() {
     assert!(flood_with_requests(1000, false).0 < LINK_BYTES_PER_SECOND / 4);

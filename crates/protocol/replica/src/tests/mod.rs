@@ -7,6 +7,7 @@ mod broadcast;
 mod budgets;
 mod collectors;
 mod delegations;
+mod follower_queue;
 mod monitor;
 mod pacers;
 mod penalties;

@@ -286,6 +286,22 @@ fn l6_leader_resigns_only_if_nearly_no_peer_answers_and_the_peers_hear_each_othe
 }
 
 #[test]
+#[ignore = "known failure: a reply that waits for the leader's own thread counts as lost"]
+fn l6_leader_whose_own_ticks_are_late_does_not_blame_its_link() {
+    let mut fixture = Fixture::create_idle();
+    let mut results = ProbeResults { sample_size: 32, ..ProbeResults::default() };
+    fixture.monitor.append_batch(fixture.now, Height(1), 0);
+    fixture.observation.tick_delay_ms = 280;
+    for _ in 0..30 {
+        fixture.now.monotonic_ms += 300;
+        results.status_count += 100;
+        fixture.monitor.check_leader(fixture.now, &SETTINGS, &fixture.observation);
+        let action = fixture.monitor.check_link(fixture.now, &SETTINGS, results);
+        assert_ne!(action, Some(LinkAction::Resign));
+    }
+}
+
+#[test]
 fn l6_late_peers_of_an_earlier_test_excuse_two_failed_ones() {
     let mut fixture = Fixture::create_idle();
     let mut results = ProbeResults { sample_size: 32, ..ProbeResults::default() };

@@ -4,6 +4,7 @@ mod accusations;
 mod adversaries;
 mod aggregation;
 mod bounds;
+mod catch_up;
 mod collectors;
 mod collusion;
 mod epochs;

@@ -71,7 +71,15 @@ pub(super) fn rebuild_replica(
     let recovered = handles.storage.recover()?.state;
     let head = get_finalized_head(&recovered);
     let now = get_replica_time(handles.started_at, &handles.factory.identity.epochs);
-    let next = handles.factory.recover_replica(now, recovered)?;
+    let mut next = handles.factory.recover_replica(now, recovered)?;
+    let epochs = &handles.factory.identity.epochs;
+    // A restart may have discarded the heights at which the validator was ready.
+    let ready_state = handles.replica_view.read().ready_epoch.map(|epoch| epochs.get_epoch(epoch));
+    if let (Some((replica, context)), Some(Ok(ready_state))) = (&mut next, ready_state)
+        && ready_state.get_restart_digest() == context.committee.domain().restart_digest
+    {
+        replica.inherit_readiness();
+    }
     handles.finalized_head.send_replace(head);
     handles.finalized_events.send(FinalizedEvent::Synced).ok();
     tracing::info!(height = %head.height, "rebuilt the replica from storage");
