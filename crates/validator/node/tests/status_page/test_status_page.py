@@ -177,6 +177,21 @@ class StatusPageTest(unittest.TestCase):
         self.assertEqual(len(json.loads(texts[0])["entries"]), expected)
         self.assertEqual(len(texts[1].splitlines()), 1 + expected)
 
+    @unittest.skip("known failure: the link asks for a CSV statement from genesis")
+    def test_spreadsheet_starts_at_the_first_kept_height_after_pruning(self):
+        def answer_statement(route):
+            if "from_height=1" in route.request.url:
+                route.continue_()
+            else:
+                problem = {"code": "history_pruned", "first_height": 1}
+                route.fulfill(status=410, json=problem)
+
+        self.page.route(re.compile("format=spreadsheet"), answer_statement)
+        self.look_up_account("7")
+        with self.page.expect_download() as download:
+            self.page.get_by_role("link", name="For a spreadsheet").click()
+        self.assertIn("date,time,", download.value.path().read_text())
+
     def test_other_host_is_led_to_https_and_told_why_its_token_is_refused(self):
         self.page.goto(self.validators[1]["api_url"].replace("127.0.0.1", OTHER_HOST))
         self.expect_text("#validator-summary", "4 of 4 can vote")

@@ -19,11 +19,13 @@ mod restart_feeds;
 mod restart_gateways;
 pub mod restart_key_changes;
 mod restart_keys;
+mod restart_library;
 mod restart_proposals;
 mod restart_timelines;
 mod revocation;
 mod stale_cache;
 mod system_faults;
+mod time_repair_payments;
 mod voting_records;
 
 use serde_json::Value;

@@ -2,6 +2,7 @@
 
 mod concurrent;
 mod proxy;
+mod rejected_file;
 
 use std::fs::File;
 use std::sync::Arc;

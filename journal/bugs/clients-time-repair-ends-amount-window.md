@@ -1,0 +1,9 @@
+# After a time repair, a paid file was paid again
+
+**Found** by a model-made tester of the clients at 798aa2b0. The ledger ran 90 days ahead for one batch, and its time was repaired. A file without ids or references, paid a minute earlier, was then paid again.
+
+**Cause.** Rule 3 measures its 65 days in header timestamps, which stay ahead after a repair.
+
+**Fix.** Open.
+
+**Test:** `epochs::time_repair_payments::file_that_was_paid_before_a_time_repair_is_refused_after_it`.
