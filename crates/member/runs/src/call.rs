@@ -5,17 +5,19 @@
 
 use std::time::Duration;
 
-use silverbrook_submitter::{CallGuard, IdempotencyKey};
+use silverbrook_submitter::{CallGuard, IdempotencyKey, Submission};
 use silverbrook_types::{Call, ContentDigest, KeyDigest, Lane, Reference, SignedRequest};
 use tokio::time::Instant;
 use uuid::Uuid;
 
 use crate::error::Result;
 use crate::guard::{Attachment, create_call_guard};
-use crate::ledger::select_expiry_ms;
+use crate::ledger::{
+    advance_ledger_time, prove_missed_deadline, select_expiry_ms, send_placeholder,
+};
 use crate::matching::Class;
 use crate::programs::ProgramPayments;
-use crate::sender::{RequestEnd, Sender, is_key_used};
+use crate::sender::{KeyUse, RequestEnd, Sender, find_key_use};
 use crate::{Doubt, Index, Ledger, LedgerTime, PaymentFile, PaymentRow, SavedCall, Turn};
 
 /// The last bytes of a generated key are a checksum of the others.
@@ -41,7 +43,7 @@ pub enum CallEnd {
     /// By an earlier command.
     SavedEarlier(SavedCall),
     Expired,
-    /// No attempt with the call's deadline executes.
+    /// The ledger has the missed deadline as the key's result.
     DeadlinePassed,
     /// With the cause.
     Unknown(String),
@@ -99,17 +101,34 @@ impl<L: Ledger> CallChecker<'_, L> {
             }
             // So may a call of a gateway, which is in no index.
             if let Some(after) = unused_height.replace(checked.height)
-                && is_key_used(ledger, key, after, checked.height).await?
+                && let Some(key_use) = find_key_use(ledger, key, after, checked.height).await?
             {
-                return Ok(CallEnd::Unknown("another call has used this command's key".to_owned()));
+                return Ok(match key_use {
+                    KeyUse::MissedDeadline => CallEnd::DeadlinePassed,
+                    KeyUse::Other => {
+                        CallEnd::Unknown("another call has used this command's key".to_owned())
+                    }
+                });
             }
             let mut calls = vec![Call { key: Some(key), ..call.clone() }];
             calls.extend(self.check_at(checked).await?.create_calls(key));
             let mut sender = Sender::new(ledger, Lane::Keys, checked);
             sender.previous_id = previous_id;
-            // An earlier request was preempted, so it cannot execute either.
-            let Some(expiry_ms) = select_expiry_ms(ledger, expiry, options.deadline_ms) else {
-                return Ok(CallEnd::DeadlinePassed);
+            let is_missed = prove_missed_deadline(ledger, checked, options.deadline_ms).is_some();
+            let expiry_ms = select_expiry_ms(ledger, expiry, options.deadline_ms);
+            let Some(expiry_ms) = expiry_ms.filter(|_| !is_missed) else {
+                // The check has seen an equal command's request only if the ledger has passed the deadline.
+                let sent = if is_missed {
+                    let submission = Submission::new(&options.key, call.clone());
+                    let calls = submission.create_missed_deadline_calls().collect();
+                    send_placeholder(ledger, calls, checked.height, deadline).await
+                } else {
+                    advance_ledger_time(ledger, deadline).await
+                };
+                match sent {
+                    Ok(()) => continue,
+                    Err(cause) => return Ok(CallEnd::Unknown(cause)),
+                }
             };
             let expiry_ms = *first_expiry_ms.get_or_insert(expiry_ms);
             report_request(sender.start_request((), calls, expiry_ms, deadline)?);
@@ -117,10 +136,14 @@ impl<L: Ledger> CallChecker<'_, L> {
                 RequestEnd::Saved(mut calls, _) => return Ok(CallEnd::Saved(calls.swap_remove(0))),
                 RequestEnd::Preempted(last_id) => previous_id = last_id,
                 RequestEnd::Expired
-                    if options.deadline_ms.map(|it| ledger.convert_unix_ms(it))
-                        == Some(expiry_ms) =>
+                    if prove_missed_deadline(
+                        ledger,
+                        sender.get_checked_time(),
+                        options.deadline_ms,
+                    )
+                    .is_some() =>
                 {
-                    return Ok(CallEnd::DeadlinePassed);
+                    continue;
                 }
                 RequestEnd::Expired => return Ok(CallEnd::Expired),
                 RequestEnd::Unknown(cause) => return Ok(CallEnd::Unknown(cause)),

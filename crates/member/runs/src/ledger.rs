@@ -5,13 +5,17 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use silverbrook_api::{PaymentMatches, PaymentSearch};
-use silverbrook_client::{ClientError, EpochId};
+use silverbrook_client::{ClientError, DEFAULT_EXPIRY, EpochId, UnpaidProof};
 use silverbrook_types::{
     Account, AccountId, Call, FeedTransfer, Height, KeyedRequest, Lane, LaneLink, MemberIndex,
-    RequestId, SignedRequest,
+    Operation, RequestId, SignedRequest,
 };
+use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::guard::CheckedCall;
+
+/// Bounds the rate of placeholders while this host's clock is ahead of the ledger's.
+const TIME_PROBE_INTERVAL: Duration = Duration::from_millis(100);
 
 /// A height with its timestamp.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -79,7 +83,7 @@ pub(crate) async fn read_checked_requests(
 }
 
 /// The expiry of a request with `lifetime` whose payments have the Unix time `deadline_ms` as their deadline.
-/// `None` if that has passed.
+/// `None` if that has passed by this host's clock, which does not show that a payment has missed it.
 pub(crate) fn select_expiry_ms(
     ledger: &impl Ledger,
     lifetime: Duration,
@@ -87,6 +91,50 @@ pub(crate) fn select_expiry_ms(
 ) -> Option<u64> {
     let last_ms = deadline_ms.map_or(u64::MAX, |time_ms| ledger.convert_unix_ms(time_ms));
     (ledger.get_time_ms() <= last_ms).then(|| ledger.compute_expiry_ms(lifetime).min(last_ms))
+}
+
+/// For payments that are not on the ledger through `checked`. `None` if a later batch may meet their deadline.
+pub(crate) fn prove_missed_deadline(
+    ledger: &impl Ledger,
+    checked: LedgerTime,
+    deadline_ms: Option<u64>,
+) -> Option<UnpaidProof> {
+    let last_ms = ledger.convert_unix_ms(deadline_ms?);
+    UnpaidProof::from_expiry(checked.height, checked.timestamp_ms, last_ms)
+}
+
+/// Makes an idle ledger finalize a later timestamp. Returns the cause if that has not happened by `deadline`.
+pub(crate) async fn advance_ledger_time(
+    ledger: &impl Ledger,
+    deadline: Instant,
+) -> Result<(), String> {
+    let call = Call { operations: vec![Operation::PLACEHOLDER], ..Call::default() };
+    send_placeholder(ledger, vec![call], Height(0), deadline).await?;
+    sleep(TIME_PROBE_INTERVAL).await;
+    Ok(())
+}
+
+/// Sends `calls`, which pay nothing, in the lane `keys` until they are saved or have expired.
+pub(crate) async fn send_placeholder(
+    ledger: &impl Ledger,
+    calls: Vec<Call>,
+    checked_height: Height,
+    deadline: Instant,
+) -> Result<(), String> {
+    let timeout = deadline.saturating_duration_since(Instant::now());
+    let expiry_ms = ledger.compute_expiry_ms(DEFAULT_EXPIRY.min(timeout / 2));
+    let send = async {
+        let signed = ledger.sign_calls(None, calls, Lane::Keys, checked_height, expiry_ms)?;
+        ledger.send_request(signed, timeout).await
+    };
+    let cause = match timeout_at(deadline, send).await {
+        Ok(Ok(())) if Instant::now() < deadline => return Ok(()),
+        Ok(Err(error)) => error.to_string(),
+        _ => "no result in time".to_owned(),
+    };
+    Err(format!(
+        "--deadline has passed on this host, but the ledger has not shown that no attempt met it: {cause}"
+    ))
 }
 
 #[expect(async_fn_in_trait, reason = "a command drives these futures on one thread")]

@@ -16,7 +16,7 @@ use tokio::time::Instant;
 
 use crate::error::Result;
 use crate::guard::list_run_guards;
-use crate::ledger::select_expiry_ms;
+use crate::ledger::{advance_ledger_time, prove_missed_deadline, select_expiry_ms};
 use crate::name::RunId;
 use crate::payment::{Payment, create_empty_call};
 use crate::plan::{Plan, plan_run};
@@ -66,7 +66,7 @@ pub enum RunEnd {
     /// Nothing was sent, because only some rows would apply.
     Partial,
     Expired,
-    /// The rows that are not saved are unsent or expired.
+    /// The rows that are not saved are unsent or expired, and no command's request with this deadline pays them.
     DeadlinePassed,
     /// A request may still execute. With the cause.
     Unknown(String),
@@ -316,7 +316,10 @@ impl<L: Ledger> RunPayment<'_, L> {
             file_digest: self.file.compute_digest(),
         });
         let (mut free_guards, mut end) = (vec![&guard_keys[..]], Some(RunEnd::Finished));
-        let mut has_lost = false;
+        let (mut has_lost, mut is_overdue) = (false, false);
+        if prove_missed_deadline(self.ledger, self.checked, deadline_ms).is_some() {
+            return Ok(Some(RunEnd::DeadlinePassed));
+        }
         loop {
             // After a request without a receipt, later ones are not signed: they may depend on it.
             while matches!(end, Some(RunEnd::Finished))
@@ -325,7 +328,7 @@ impl<L: Ledger> RunPayment<'_, L> {
                 && let Some(guards) = free_guards.pop()
             {
                 let Some(expiry_ms) = select_expiry_ms(self.ledger, lifetime, deadline_ms) else {
-                    end = Some(RunEnd::DeadlinePassed);
+                    (end, is_overdue) = (None, true);
                     break;
                 };
                 let header = opening.take().unwrap_or(Header::Continuation(self.result.name.id));
@@ -348,6 +351,17 @@ impl<L: Ledger> RunPayment<'_, L> {
                 if has_lost {
                     self.turn.record_loss();
                 }
+                if is_overdue && end.is_none() {
+                    let advance = advance_ledger_time(self.ledger, self.deadline).await;
+                    end = advance.err().map(RunEnd::Unknown);
+                }
+                if matches!(end, Some(RunEnd::Unknown(_))) {
+                    // Until a request of this command is saved, one of an earlier command may pay any row.
+                    let is_new = self.result.name.id == RunId(self.options.nonce) && !is_overdue;
+                    if !is_new && (self.latencies.is_empty() || sender.has_conflict) {
+                        self.set_states(due, RowState::Unknown);
+                    }
+                }
                 return Ok(end);
             }
             let mut is_outdated = sender.has_conflict && !due.is_empty();
@@ -361,8 +375,10 @@ impl<L: Ledger> RunPayment<'_, L> {
                     RequestEnd::Preempted(_) => (is_outdated, has_lost) = (true, true),
                     RequestEnd::Expired => {
                         self.set_states(payments, RowState::Expired);
-                        let expiry_ms = select_expiry_ms(self.ledger, lifetime, deadline_ms);
-                        end = Some(expiry_ms.map_or(RunEnd::DeadlinePassed, |_| RunEnd::Expired));
+                        let checked = sender.get_checked_time();
+                        let proof = prove_missed_deadline(self.ledger, checked, deadline_ms)
+                            .filter(|_| !sender.has_conflict);
+                        end = Some(proof.map_or(RunEnd::Expired, |_| RunEnd::DeadlinePassed));
                     }
                     RequestEnd::Unknown(cause) => {
                         self.set_states(payments, RowState::Unknown);

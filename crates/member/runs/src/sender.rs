@@ -2,8 +2,10 @@
 //!
 //! Requests that share a key exclude each other unless the later one's `checked_height` covers the
 //! earlier one. The sender raises a request's height only over links that share no key with it, so
-//! it executes only while its check is current, and signing it again is safe. It sees only the checked
-//! payments of the lane `keys`, so there its caller reads the key's uses and signs again.
+//! it executes only while its check is current, and signing it again is safe. Its pages have only the checked
+//! payments of the lane `keys`, so there it first reads the uses of the request's key.
+//!
+//! A request ends only once the lane shows that none of its signatures can execute any more.
 
 use std::collections::HashMap;
 use std::time::Duration;
@@ -11,6 +13,7 @@ use std::time::Duration;
 use futures_util::FutureExt;
 use futures_util::future::{LocalBoxFuture, MaybeDone, join_all, maybe_done};
 use silverbrook_client::ClientError;
+use silverbrook_submitter::Annotation;
 use silverbrook_types::limits::KEY_WINDOW_MS;
 use silverbrook_types::{
     Call, Height, KeyDigest, KeyedRequest, Lane, ROW_GUARD_ANNOTATION, RequestId, SignedRequest,
@@ -44,12 +47,17 @@ pub(crate) struct Sender<'a, L, T> {
 pub(crate) enum RequestEnd {
     /// With the result of each call, and the time since the request was first sent.
     Saved(Vec<SavedCall>, Duration),
-    /// Another command's request was ordered first, or this one needs a later height than the sender may give
-    /// it. With its last id.
+    /// Another command's request was ordered first, and excludes this one. With its last id.
     Preempted(Option<RequestId>),
     Expired,
     /// With the cause.
     Unknown(String),
+}
+
+pub(crate) enum KeyUse {
+    MissedDeadline,
+    /// Also for pruned heights, which may have any use.
+    Other,
 }
 
 struct PendingRequest<'a, T> {
@@ -57,8 +65,8 @@ struct PendingRequest<'a, T> {
     calls: Vec<Call>,
     /// Of each signature so far. At most one of them executes.
     ids: Vec<RequestId>,
-    /// The timestamp of the last signature's `checked_height`.
-    checked_ms: u64,
+    /// The last signature's `checked_height`.
+    checked: LedgerTime,
     expiry_ms: u64,
     start: Instant,
     deadline: Instant,
@@ -83,7 +91,7 @@ impl<'a, L: Ledger, T> Sender<'a, L, T> {
             tag,
             calls,
             ids: Vec::from_iter(self.previous_id.take()),
-            checked_ms: 0,
+            checked: self.checked,
             expiry_ms,
             start: Instant::now(),
             deadline,
@@ -92,6 +100,11 @@ impl<'a, L: Ledger, T> Sender<'a, L, T> {
         let signed = request.sign_and_send(self.ledger, self.lane, self.checked)?;
         self.pending.push(request);
         Ok(signed)
+    }
+
+    /// The sender has read the lane through this time.
+    pub fn get_checked_time(&self) -> LedgerTime {
+        self.checked
     }
 
     /// Sends the pending requests for a moment. Returns whether the link is free for another, which would
@@ -115,7 +128,9 @@ impl<'a, L: Ledger, T> Sender<'a, L, T> {
             && let Some(deadline) = self.pending.iter().map(|request| request.deadline).min()
         {
             let page = self.read_page(deadline).await;
-            if let Err(cause) = page.and_then(|page| self.apply_page(page, &mut ends)) {
+            if let Err(cause) =
+                page.and_then(|(page, is_used)| self.apply_page(page, is_used, &mut ends))
+            {
                 let requests = self.pending.drain(..);
                 ends.extend(
                     requests.map(|request| (request.tag, RequestEnd::Unknown(cause.clone()))),
@@ -125,13 +140,29 @@ impl<'a, L: Ledger, T> Sender<'a, L, T> {
         ends
     }
 
-    /// Sends the pending requests meanwhile.
-    async fn read_page(&mut self, deadline: Instant) -> Result<CheckedPage, String> {
+    /// Sends the pending requests meanwhile. In the lane `keys`, which has one pending request, it also returns
+    /// whether that request's key is used, if the page makes it stale or expired.
+    async fn read_page(&mut self, deadline: Instant) -> Result<(CheckedPage, bool), String> {
         let mut last_error = None;
         let Self { ledger, lane, checked, .. } = *self;
+        let keyed = self.pending.first().filter(|_| lane == Lane::Keys).and_then(|request| {
+            let end_ms = request.expiry_ms.min(request.get_stale_ms());
+            Some((request.calls.first()?.key?, request.checked.height, end_ms))
+        });
+        let read_once = async || {
+            let page = read_next_page(ledger, lane, checked).await?;
+            let end = page.rows.end;
+            let is_used = match keyed.filter(|&(.., end_ms)| end_ms < end.timestamp_ms) {
+                Some((key, after, _)) => {
+                    find_key_use(ledger, key, after, end.height).await?.is_some()
+                }
+                None => false,
+            };
+            Ok((page, is_used))
+        };
         let read = async {
             loop {
-                match read_next_page(ledger, lane, checked).await {
+                match read_once().await {
                     Ok(page) => return page,
                     Err(error) => last_error = Some(error),
                 }
@@ -159,6 +190,7 @@ impl<'a, L: Ledger, T> Sender<'a, L, T> {
     fn apply_page(
         &mut self,
         CheckedPage { rows: page, keys_gap, .. }: CheckedPage,
+        is_key_used: bool,
         ends: &mut Vec<(T, RequestEnd)>,
     ) -> Result<(), String> {
         if page.gap.or(keys_gap).is_some() {
@@ -190,18 +222,14 @@ impl<'a, L: Ledger, T> Sender<'a, L, T> {
             }
         }
         self.checked = page.end;
+        if is_key_used {
+            ends.extend(self.pending.drain(..).map(PendingRequest::into_preempted));
+        }
         let expired =
             self.pending.extract_if(.., |request| request.expiry_ms < page.end.timestamp_ms);
         ends.extend(expired.map(|request| (request.tag, RequestEnd::Expired)));
-        let is_stale = |request: &PendingRequest<T>| {
-            request.checked_ms + KEY_WINDOW_MS < page.end.timestamp_ms
-        };
-        if self.lane == Lane::Keys {
-            let stale = self.pending.extract_if(.., |request| is_stale(request));
-            ends.extend(stale.map(PendingRequest::into_preempted));
-        }
         for request in &mut self.pending {
-            if is_stale(request) {
+            if request.get_stale_ms() < page.end.timestamp_ms {
                 request
                     .sign_and_send(self.ledger, self.lane, page.end)
                     .map_err(|error| error.to_string())?;
@@ -212,6 +240,11 @@ impl<'a, L: Ledger, T> Sender<'a, L, T> {
 }
 
 impl<'a, T> PendingRequest<'a, T> {
+    /// Validators may refuse the last signature after a batch with a later timestamp. They may also still order it.
+    fn get_stale_ms(&self) -> u64 {
+        self.checked.timestamp_ms + KEY_WINDOW_MS
+    }
+
     /// A shared key is a conflict, unless it is a row guard of both.
     fn is_excluded_by(&self, saved: &KeyedRequest) -> bool {
         let is_guard = |annotation: &[u8]| annotation == ROW_GUARD_ANNOTATION;
@@ -239,30 +272,37 @@ impl<'a, T> PendingRequest<'a, T> {
             self.expiry_ms,
         )?;
         self.ids.push(signed.request.key.id);
-        self.checked_ms = checked.timestamp_ms;
+        self.checked = checked;
         let timeout = (self.deadline - Instant::now()).saturating_sub(SEND_MARGIN);
         self.sending = maybe_done(ledger.send_request(signed.clone(), timeout).boxed_local());
         Ok(signed)
     }
 }
 
-/// Whether the lane `keys` may have `key` above `after` and through `last`.
-pub(crate) async fn is_key_used(
+/// The first use of `key` in the lane `keys` above `after` and through `last`.
+pub(crate) async fn find_key_use(
     ledger: &impl Ledger,
     key: KeyDigest,
     mut after: Height,
     last: Height,
-) -> Result<bool, ClientError> {
+) -> Result<Option<KeyUse>, ClientError> {
     while after < last {
         let page = ledger.read_lane(Lane::Keys, after, Duration::ZERO).await?;
-        let requests =
-            page.links.iter().filter(|link| link.height <= last).flat_map(|link| &link.entries);
-        if page.gap.is_some() || requests.flat_map(|it| &it.calls).any(|call| call.key == key) {
-            return Ok(true);
+        if page.gap.is_some() {
+            return Ok(Some(KeyUse::Other));
+        }
+        for link in page.links.iter().filter(|link| link.height <= last) {
+            let mut calls = link.entries.iter().flat_map(|request| &request.calls);
+            if let Some(call) = calls.find(|call| call.key == key) {
+                return Ok(Some(match Annotation::decode(&call.annotation) {
+                    Some(Annotation::MissedDeadline(_)) => KeyUse::MissedDeadline,
+                    _ => KeyUse::Other,
+                }));
+            }
         }
         after = page.end.height;
     }
-    Ok(false)
+    Ok(None)
 }
 
 /// Waits up to [`POLL_WAIT`] for a link that may hold a request of `lane`.

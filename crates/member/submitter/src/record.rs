@@ -85,6 +85,8 @@ pub enum Annotation {
     Alias = 3,
     /// This call has a placeholder, or is an alias of one that has. It leaves its key unused.
     Refusal = 4,
+    /// This call has a placeholder, and uses up the key of an owner's call that has missed its deadline.
+    MissedDeadline(Option<Owner>) = 6,
 }
 
 /// A digest of the name of one of a member's callers.
@@ -258,6 +260,21 @@ impl Submission {
         let guards = self.extension.guard.create_calls(self.key);
         std::iter::once(call).chain(alias).chain(guards)
     }
+
+    /// The calls that save a missed deadline as the result of the key.
+    pub fn create_missed_deadline_calls(&self) -> impl Iterator<Item = Call> + use<> {
+        let call = create_placeholder(self.key, Annotation::MissedDeadline(self.get_owner()));
+        let alias = self.extension.alias.map(|key| create_empty_call(key, Annotation::Alias));
+        std::iter::once(call).chain(alias)
+    }
+}
+
+fn create_empty_call(key: KeyDigest, annotation: Annotation) -> Call {
+    Call { key: Some(key), annotation: encode(&annotation), ..Call::default() }
+}
+
+fn create_placeholder(key: KeyDigest, annotation: Annotation) -> Call {
+    Call { operations: vec![Operation::PLACEHOLDER], ..create_empty_call(key, annotation) }
 }
 
 /// Saturates at the largest amount.
@@ -284,12 +301,13 @@ impl Annotation {
     pub(crate) fn get_owner(self) -> Option<Owner> {
         match self {
             Self::Spending(Budget { owner, .. }, _) | Self::Owner(owner) => Some(owner),
+            Self::MissedDeadline(owner) => owner,
             Self::Alias | Self::Refusal => None,
         }
     }
 
     /// `None` also for the annotation of another program.
-    pub(crate) fn decode(bytes: &[u8]) -> Option<Self> {
+    pub fn decode(bytes: &[u8]) -> Option<Self> {
         if bytes.is_empty() { None } else { borsh::from_slice(bytes).ok() }
     }
 }

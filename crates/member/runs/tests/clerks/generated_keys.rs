@@ -1,9 +1,10 @@
-//! A command's generated key is used elsewhere while its request is in flight.
+//! A command's generated key is used elsewhere, or its request looks stale, while that is in flight.
 
 use std::time::Duration;
 
 use silverbrook_runs::{CallChecker, CallEnd, CallOptions, Turn, generate_key};
 use silverbrook_types::Call;
+use silverbrook_types::limits::KEY_WINDOW_MS;
 use tokio::time::Instant;
 
 use crate::host::{Host, create_call};
@@ -13,13 +14,7 @@ use crate::ledger::DAY;
 async fn held_command_does_not_pay_a_key_that_a_gateway_has_paid_meanwhile() {
     for is_overtaken in [false, true] {
         let (Host { ledger, index }, call) = (&Host::new(), &create_call(0, 3, 5, "Fee"));
-        let options = &CallOptions {
-            key: generate_key(),
-            is_repeat: false,
-            earliest_payment_ms: 0,
-            refuses_once: false,
-            deadline_ms: None,
-        };
+        let options = &create_options();
         let mut checker = CallChecker { ledger, index, call, options, turn: Turn::default() };
         let mut retry =
             is_overtaken.then(|| Call { key: Some(options.key.compute_digest()), ..call.clone() });
@@ -31,5 +26,32 @@ async fn held_command_does_not_pay_a_key_that_a_gateway_has_paid_meanwhile() {
         ledger.drain_mempool().await;
         assert_eq!(ledger.list_payments().len(), 1, "{end:?}");
         assert_eq!(matches!(end, CallEnd::Saved(_)), !is_overtaken, "{end:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn command_on_an_idle_ledger_recognizes_its_own_payment() {
+    let (Host { ledger, index }, call) = (&Host::new(), &create_call(0, 3, 5, "Fee"));
+    ledger.execute_call(create_call(0, 4, 9, "Earlier"));
+    // The command's checked height is then older than the key window, and still the last before the next batch.
+    tokio::time::sleep(Duration::from_millis(2 * KEY_WINDOW_MS)).await;
+    let options = &create_options();
+    let mut checker = CallChecker { ledger, index, call, options, turn: Turn::default() };
+    let mut delays = [3, 8].map(Duration::from_secs).into_iter();
+    let payment = checker.pay_new_key(Duration::from_secs(60), Instant::now() + DAY, |_| {
+        ledger.delay_next_request(delays.next().unwrap());
+    });
+    let end = ledger.run_beside(payment).await.unwrap();
+    ledger.drain_mempool().await;
+    assert!(matches!(end, CallEnd::Saved(_)) && ledger.list_payments().len() == 2, "{end:?}");
+}
+
+fn create_options() -> CallOptions {
+    CallOptions {
+        key: generate_key(),
+        is_repeat: false,
+        earliest_payment_ms: 0,
+        refuses_once: false,
+        deadline_ms: None,
     }
 }
