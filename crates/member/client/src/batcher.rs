@@ -7,11 +7,17 @@ use std::time::Duration;
 use itertools::Itertools;
 use silverbrook_types::limits::MAX_REQUEST_OPERATIONS;
 use silverbrook_types::{Call, Height, Lane, MemberIndex, Operation, ValidatorIndex};
+use tokio::runtime::Handle;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
+use tokio::time::{MissedTickBehavior, interval};
 
 use crate::grouping::{GroupReceiver, MAX_REQUESTS_IN_FLIGHT};
+use crate::signer::may_be_outdated;
 use crate::window::SendWindow;
 use crate::{Client, ClientError, Completion, DEFAULT_EXPIRY, RequestSigner, get_unix_time_ms};
+
+/// How often the queue is searched for entries that have waited too long, or passed their deadline.
+const QUEUE_SCAN_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Copy, Debug)]
 pub struct BatcherConfig {
@@ -37,6 +43,9 @@ pub struct BatcherConfig {
 ///
 /// Operations of separate calls may execute in any order. The queue is in memory: a caller that
 /// must survive its own crash uses `silverbrook_submitter` instead.
+///
+/// Once a restart of the ledger has discarded a height that its client had verified, every call fails with
+/// [`ClientError::DiscardedHeight`]. Check the earlier results against the feed, with a new [`Client`].
 #[derive(Clone)]
 pub struct Batcher {
     signer: Arc<RequestSigner>,
@@ -47,6 +56,7 @@ pub struct Batcher {
     window: SendWindow,
     /// The operations that are in no request yet.
     unsent_count: Arc<AtomicUsize>,
+    runtime: Handle,
 }
 
 /// The pending result of queued operations. Dropping it does not cancel them.
@@ -99,7 +109,15 @@ impl Batcher {
         let flow = (window.clone(), unsent_count.clone());
         tokio::spawn(send_requests(client, signer.clone(), config, flow, entries));
         let capacity = Arc::new(Semaphore::new(config.max_pending_operations as usize));
-        Ok(Self { signer, queue, capacity, config, window, unsent_count })
+        Ok(Self {
+            signer,
+            queue,
+            capacity,
+            config,
+            window,
+            unsent_count,
+            runtime: Handle::current(),
+        })
     }
 
     pub fn member(&self) -> MemberIndex {
@@ -122,7 +140,7 @@ impl Batcher {
         operations: Vec<Operation>,
         deadline_ms: Option<u64>,
     ) -> Result<Completion, ClientError> {
-        let operations = self.signer.check_operations(operations)?;
+        let operations = self.signer.confirm_operations(operations).await?;
         let capacity = self.capacity.clone().acquire_many_owned(operations.len() as u32).await;
         let capacity = capacity.expect("the semaphore is never closed");
         self.push_entry(operations, deadline_ms, None, capacity).wait_for_completion().await
@@ -131,8 +149,12 @@ impl Batcher {
     /// Like [`Self::submit_operations`], but returns at once, and fails if the queue is full. While the
     /// ledger is overloaded, the queue holds only what it saves of this member in a few seconds. What it
     /// has accepted but cannot send within [`BatcherConfig::max_queue_delay`] fails through its [`Ticket`].
+    /// So do operations that the ledger's latest rules or members exclude.
     pub fn enqueue_operations(&self, operations: Vec<Operation>) -> Result<Ticket, ClientError> {
-        let operations = self.signer.check_operations(operations)?;
+        let is_checked = match self.signer.check_operations(operations.clone()) {
+            Err(ClientError::Request(error)) if may_be_outdated(&error) => false,
+            result => result.map(|_| true)?,
+        };
         let limit = match self.config.sheds_load {
             true => Some(self.window.get_size() / 2),
             false => self.window.get_queue_limit(),
@@ -143,7 +165,21 @@ impl Batcher {
         let capacity = self.capacity.clone().try_acquire_many_owned(operations.len() as u32);
         let limit = self.config.max_pending_operations as usize;
         let capacity = capacity.map_err(|_| ClientError::QueueFull(limit))?;
-        Ok(self.push_entry(operations, None, Some(self.window.get_service_time()), capacity))
+        let queued_at = Some(self.window.get_service_time());
+        if is_checked {
+            return Ok(self.push_entry(operations, None, queued_at, capacity));
+        }
+        let (batcher, (result, ticket)) = (self.clone(), oneshot::channel());
+        self.runtime.spawn(async move {
+            _ = result.send(match batcher.signer.confirm_operations(operations).await {
+                Ok(operations) => {
+                    let ticket = batcher.push_entry(operations, None, queued_at, capacity);
+                    ticket.wait_for_completion().await
+                }
+                Err(error) => Err(error),
+            });
+        });
+        Ok(Ticket(ticket))
     }
 
     fn push_entry(
@@ -186,39 +222,57 @@ async fn send_requests(
 ) {
     let mut groups = GroupReceiver::new(queue, &client, config.linger);
     let request_permits = Arc::new(Semaphore::new(MAX_REQUESTS_IN_FLIGHT));
-    let is_overdue = |entry: &Entry, service_time: Duration| {
-        entry
-            .queued_at
-            .is_some_and(|time| service_time.saturating_sub(time) > config.max_queue_delay)
+    let is_late = |entry: &Entry, now_ms| entry.deadline_ms.is_some_and(|time_ms| time_ms < now_ms);
+    let is_overdue = |entry: &Entry, now_ms, service_time: Duration| {
+        let delay = entry.queued_at.map(|time| service_time.saturating_sub(time));
+        delay > Some(config.max_queue_delay) || is_late(entry, now_ms)
     };
-    let refuse_entry = |entry: Entry| {
+    // No request has these operations, so their result needs no evidence.
+    let refuse_entry = |entry: Entry, now_ms| {
         unsent_count.fetch_sub(entry.operations.len(), Ordering::Relaxed);
-        _ = entry.result.send(Err(ClientError::QueueTimeout(config.max_queue_delay)));
-    };
-    loop {
-        let refuse_oldest = |service_time| {
-            while let Some(entry) = groups.pop_front_if(|entry| is_overdue(entry, service_time)) {
-                refuse_entry(entry);
-            }
+        let result = match is_late(&entry, now_ms) {
+            true => Ok(Completion::Expired),
+            false => Err(ClientError::QueueTimeout(config.max_queue_delay)),
         };
-        window.wait_with_observer(refuse_oldest).await;
-        let permit = Arc::new(request_permits.clone().acquire_owned().await);
+        _ = entry.result.send(result);
+    };
+    let mut scans = interval(QUEUE_SCAN_INTERVAL);
+    scans.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    loop {
+        let wait_for_turn = async {
+            window.wait_for_capacity().await;
+            let permit = request_permits.clone().acquire_owned().await;
+            client.wait_for_uplink().await;
+            Arc::new(permit)
+        };
+        let permit = tokio::select! {
+            biased;
+            _ = scans.tick() => {
+                let (now_ms, service_time) = (get_unix_time_ms(), window.get_service_time());
+                let overdue = groups.extract_entries(|it| is_overdue(it, now_ms, service_time));
+                overdue.into_iter().for_each(|entry| refuse_entry(entry, now_ms));
+                // A scan that takes long must leave time for sending.
+                scans.reset();
+                continue;
+            }
+            permit = wait_for_turn => permit,
+        };
         let in_flight_count = MAX_REQUESTS_IN_FLIGHT - request_permits.available_permits();
         let Some(mut entries) = groups.receive_group(in_flight_count).await else { return };
-        // These have waited for the link, or behind an entry without a limit.
-        let service_time = window.get_service_time();
-        entries.extract_if(.., |entry| is_overdue(entry, service_time)).for_each(refuse_entry);
+        let (now_ms, service_time) = (get_unix_time_ms(), window.get_service_time());
+        let overdue = entries.extract_if(.., |entry| is_overdue(entry, now_ms, service_time));
+        overdue.for_each(|entry| refuse_entry(entry, now_ms));
         // A request expires as a whole, so it has only entries with one deadline.
-        let (now_ms, lifetime_ms) = (get_unix_time_ms(), config.expiry.as_millis() as u64);
+        let lifetime_ms = config.expiry.as_millis() as u64;
         let get_deadline =
             |entry: &Entry| entry.deadline_ms.filter(|&it| it < now_ms + lifetime_ms);
         for (deadline_ms, entries) in entries.into_iter().into_group_map_by(get_deadline) {
             let operation_count = entries.iter().map(|entry| entry.operations.len()).sum();
             unsent_count.fetch_sub(operation_count, Ordering::Relaxed);
-            if deadline_ms.is_some_and(|deadline_ms| deadline_ms < now_ms) {
-                entries
-                    .into_iter()
-                    .for_each(|entry| _ = entry.result.send(Ok(Completion::Expired)));
+            // Results that the callers hold may be void, so they must not pay on top of them.
+            if let Some(height) = client.find_discarded_height() {
+                let error = ClientError::DiscardedHeight(height);
+                entries.into_iter().for_each(|entry| _ = entry.result.send(Err(error.clone())));
                 continue;
             }
             let calls = (entries.iter())

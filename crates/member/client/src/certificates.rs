@@ -41,7 +41,12 @@ impl CertificateCache {
         }
         let certificate = Arc::new(epochs.verify_certificate(certificate)?);
         let mut verified = self.verified.write();
-        if verified.contains_key(&height) {
+        if let Some(cached) = verified.get(&height) {
+            // A restart has discarded the cached header. It stays, as the evidence of that.
+            let get_timeline = |it: &SharedCertificate| epochs.get_timeline_at(it.statement.epoch);
+            if get_timeline(cached) != get_timeline(&certificate) {
+                return Ok(certificate);
+            }
             tracing::error!(%height, "two different headers have valid finality certificates");
             return Err(ProofError::Fork(height));
         }

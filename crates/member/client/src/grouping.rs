@@ -4,6 +4,7 @@
 //! operation alone. A group closes at once if it is full or the previous one closed at least a
 //! linger ago; otherwise it collects entries until then.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use silverbrook_types::Operation;
@@ -25,8 +26,8 @@ pub struct GroupReceiver<T> {
     /// `None` follows the load.
     linger: Option<Duration>,
     next_close_at: Instant,
-    /// The oldest entry, if it has left `queue` but is in no group yet.
-    overflow: Option<T>,
+    /// The oldest entries, which have left `queue` but are in no group yet.
+    backlog: VecDeque<T>,
 }
 
 impl<T: AsRef<[Operation]>> GroupReceiver<T> {
@@ -40,7 +41,7 @@ impl<T: AsRef<[Operation]>> GroupReceiver<T> {
             client: client.clone(),
             linger,
             next_close_at: Instant::now(),
-            overflow: None,
+            backlog: VecDeque::new(),
         }
     }
 
@@ -50,7 +51,7 @@ impl<T: AsRef<[Operation]>> GroupReceiver<T> {
         // The task of the previous group must first queue its request.
         tokio::task::yield_now().await;
         self.client.wait_for_uplink().await;
-        let first = match self.overflow.take() {
+        let first = match self.backlog.pop_front() {
             Some(entry) => entry,
             None => self.queue.recv().await?,
         };
@@ -61,7 +62,7 @@ impl<T: AsRef<[Operation]>> GroupReceiver<T> {
         {
             operation_count += entry.as_ref().len();
             if operation_count > MAX_REQUEST_OPERATIONS {
-                self.overflow = Some(entry);
+                self.backlog.push_front(entry);
             } else {
                 group.push(entry);
             }
@@ -74,14 +75,18 @@ impl<T: AsRef<[Operation]>> GroupReceiver<T> {
         Some(group)
     }
 
-    /// Removes the oldest entry if it satisfies `predicate`.
-    pub(crate) fn pop_front_if(&mut self, predicate: impl FnOnce(&mut T) -> bool) -> Option<T> {
-        self.overflow = self.overflow.take().or_else(|| self.queue.try_recv().ok());
-        self.overflow.take_if(predicate)
+    /// Removes every entry that satisfies `predicate`, in time proportional to the length of the queue.
+    pub(crate) fn extract_entries(&mut self, mut predicate: impl FnMut(&T) -> bool) -> Vec<T> {
+        let count = self.queue.len();
+        self.backlog.extend(std::iter::from_fn(|| self.queue.try_recv().ok()).take(count));
+        let mut entries = Vec::from(std::mem::take(&mut self.backlog));
+        let extracted = entries.extract_if(.., |entry| predicate(entry)).collect();
+        self.backlog = entries.into();
+        extracted
     }
 
     async fn receive_before_close(&mut self) -> Option<T> {
-        match self.queue.try_recv() {
+        match self.backlog.pop_front().map_or_else(|| self.queue.try_recv(), Ok) {
             Ok(entry) => Some(entry),
             // Tokio's timers have a granularity of 1 ms, which an idle client must not wait for.
             Err(_) if Instant::now() >= self.next_close_at => None,

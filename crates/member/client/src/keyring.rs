@@ -93,6 +93,16 @@ impl Client {
             self.replace_access_key(old_key, key.clone());
             keyring.replace_key(member, key);
         }
+        // The client has one access key, which the last signer has set. The other members need a valid one.
+        if self.is_access_key_retired()
+            && let Some(key) = keyring.entries.values().map(|entry| &entry.key).find(|key| {
+                let public_key = Some(key.get_public_key());
+                latest.descriptor.find_member(|record| record.transfer_key == public_key).is_some()
+            })
+        {
+            self.set_access_key(key.clone());
+            keyring.rotation_count += 1;
+        }
     }
 
     fn find_current_key(&self, source: &KeySource) -> Option<(MemberIndex, TransferKey)> {

@@ -18,9 +18,19 @@ pub enum Completion {
     /// More validators than may be faulty have signed that the request never executes. It is safe
     /// to sign the operations again.
     Expired,
-    /// The request may have executed, or may still execute. Submit `request` again to find out;
-    /// signing the operations again may execute them twice.
-    Unknown { request: Arc<SignedRequest>, cause: String },
+    /// The operations may have executed, or may still execute. Pass `request` to
+    /// [`Client::submit_request`](crate::Client::submit_request) to find out; signing them again may execute
+    /// them twice.
+    Unknown { request: Arc<UnresolvedRequest>, cause: String },
+}
+
+/// A signed request, and its holder's part in it. To resolve it in another process, store both fields.
+#[derive(Clone, Debug)]
+pub struct UnresolvedRequest {
+    /// A [`Batcher`](crate::Batcher) shares a request among its callers, so never sign all of it again.
+    pub signed: Arc<SignedRequest>,
+    /// The holder's own call, if the request has those of others too.
+    pub call_index: Option<usize>,
 }
 
 /// Consecutive operations of a saved request.
@@ -48,7 +58,7 @@ pub struct VerifiedCall {
 }
 
 impl Completion {
-    /// Restricts a saved request to the call at `call_index`, whose operations are `range`.
+    /// Restricts the result of a whole request to the call at `call_index`, whose operations are `range`.
     pub(crate) fn select_call(&self, call_index: usize, range: Range<usize>) -> Self {
         match self {
             Self::Saved(saved) if range != saved.range => {
@@ -56,8 +66,27 @@ impl Completion {
                     VerifiedReceipt { call_index: Some(call_index), ..saved.receipt.clone() };
                 Self::Saved(SavedOperations { receipt, range })
             }
+            Self::Unknown { request, cause }
+                if range.len() != request.signed.request.operations.len() =>
+            {
+                let (signed, call_index) = (request.signed.clone(), Some(call_index));
+                let request = Arc::new(UnresolvedRequest { signed, call_index });
+                Self::Unknown { request, cause: cause.clone() }
+            }
             other => other.clone(),
         }
+    }
+}
+
+impl From<SignedRequest> for UnresolvedRequest {
+    fn from(signed: SignedRequest) -> Self {
+        Self { signed: signed.into(), call_index: None }
+    }
+}
+
+impl From<Arc<Self>> for UnresolvedRequest {
+    fn from(request: Arc<Self>) -> Self {
+        Arc::unwrap_or_clone(request)
     }
 }
 

@@ -157,9 +157,35 @@ impl RequestSigner {
         request.check_form(&self.client.epochs().get_latest().members)?;
         Ok(request.operations)
     }
+
+    /// Like [`Self::check_operations`], but reads the latest epoch before it refuses what a seal may permit.
+    pub async fn confirm_operations(
+        &self,
+        operations: Vec<Operation>,
+    ) -> Result<Vec<Operation>, ClientError> {
+        let key = RequestKey { member: self.member, id: RequestId::default() };
+        let request = Request::new(key, 0, operations);
+        self.client.confirm_form(&request).await?;
+        Ok(request.operations)
+    }
+}
+
+/// Whether an epoch that the client has yet to learn may accept a request that fails with `error`.
+pub(crate) fn may_be_outdated(error: &RequestError) -> bool {
+    matches!(error, RequestError::Rules(_) | RequestError::UnknownMember(_))
 }
 
 impl Client {
+    /// Checks the form of `request`. A failure that depends on the epoch is one of the latest.
+    pub(crate) async fn confirm_form(&self, request: &Request) -> Result<(), ClientError> {
+        let check_form = || request.check_form(&self.epochs().get_latest().members);
+        match check_form() {
+            Err(error) if may_be_outdated(&error) => Box::pin(self.confirm_latest_epoch()).await?,
+            result => return Ok(result?),
+        }
+        Ok(check_form()?)
+    }
+
     /// This host's time, for comparison with header timestamps and expiries. It is the Unix time,
     /// except after a restart that repaired the ledger's time, once this client knows that epoch.
     pub fn get_timestamp_ms(&self) -> u64 {

@@ -19,6 +19,7 @@ use tokio::time::{Instant, sleep};
 use crate::backlog::BacklogEntry;
 use crate::failover::{LastError, Schedule, add_jitter};
 use crate::failures::Failures;
+use crate::receipt::UnresolvedRequest;
 use crate::transport::{MAX_SMALL_BODY_BYTES, UploadProgress};
 use crate::{
     CallError, Client, ClientError, Completion, ProofError, SavedOperations, VerifiedReceipt,
@@ -52,12 +53,25 @@ impl Client {
     ///
     /// Calling this again with the same request, at any time and from any process, is safe and
     /// returns the receipt of its only execution.
-    pub async fn submit_request(&self, request: SignedRequest, timeout: Duration) -> Completion {
-        let request = Arc::new(request);
-        match self.resolve_request(request.clone(), timeout).await {
+    /// The `request` of a [`Completion::Unknown`] gives the result of its holder's operations alone.
+    pub async fn submit_request(
+        &self,
+        request: impl Into<UnresolvedRequest>,
+        timeout: Duration,
+    ) -> Completion {
+        let UnresolvedRequest { signed, call_index } = request.into();
+        let completion = match self.resolve_request(signed.clone(), timeout).await {
             Ok(Some(receipt)) => Completion::Saved(SavedOperations::new(receipt)),
             Ok(None) => Completion::Expired,
-            Err(error) => Completion::Unknown { request, cause: error.to_string() },
+            Err(error) => {
+                let request = UnresolvedRequest { signed: signed.clone(), call_index: None };
+                Completion::Unknown { request: request.into(), cause: error.to_string() }
+            }
+        };
+        match call_index.and_then(|index| Some((index, signed.request.iterate_calls().nth(index)?)))
+        {
+            Some((index, (range, _))) => completion.select_call(index, range),
+            None => completion,
         }
     }
 

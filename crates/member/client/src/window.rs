@@ -63,17 +63,8 @@ impl SendWindow {
     }
 
     pub async fn wait_for_capacity(&self) {
-        self.wait_with_observer(|_| {}).await;
-    }
-
-    /// Waits for capacity. Passes the service time to `observe` at the start, and after each completion.
-    pub(crate) async fn wait_with_observer(&self, mut observe: impl FnMut(Duration)) {
         let mut changes = self.usage.subscribe();
-        loop {
-            observe(self.get_service_time());
-            if self.has_capacity() {
-                return;
-            }
+        while !self.has_capacity() {
             _ = changes.changed().await;
         }
     }

@@ -179,7 +179,7 @@ async fn send_request(
             }
             Completion::Expired => _ = timeout(MIN_SIGNING_INTERVAL, views.changed()).await,
             Completion::Unknown { request, cause } => {
-                tracing::warn!(id = %request.request.key.id, cause, "a request is still unresolved");
+                tracing::warn!(id = %request.signed.request.key.id, cause, "a request is still unresolved");
                 sleep(MIN_SIGNING_INTERVAL).await;
             }
         }

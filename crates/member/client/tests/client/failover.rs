@@ -18,7 +18,7 @@ use silverbrook_types::*;
 pub const TIMEOUT: Duration = Duration::from_secs(60);
 const SHORT_EXPIRY: Duration = Duration::from_millis(300);
 
-fn expect_saved(completion: Completion) -> SavedOperations {
+pub fn expect_saved(completion: Completion) -> SavedOperations {
     match completion {
         Completion::Saved(saved) => saved,
         other => panic!("expected a receipt, got {other:?}"),

@@ -12,7 +12,6 @@ use super::wait_until_voting;
 use crate::harness::{Workspace, lock_machine};
 
 #[test]
-#[ignore = "known failure: a batcher keeps paying, and rejects each receipt as evidence of a fork"]
 fn batcher_reports_a_result_or_sends_nothing_after_its_heights_are_discarded() {
     let (_machine, workspace) = (lock_machine(), Workspace::new());
     let (mut devnet, _) = start_with_backup(&workspace);
