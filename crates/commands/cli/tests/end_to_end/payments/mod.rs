@@ -1,6 +1,7 @@
 //! The commands that pay, and `request`, after a failed link, a lying validator or a failed write.
 
 mod concurrent;
+mod file_layout;
 mod proxy;
 mod rejected_file;
 
