@@ -16,6 +16,7 @@ use crate::description::{describe_change, describe_notice};
 use crate::key_files::MemberKeyFiles;
 use crate::pending_key::PendingKey;
 use crate::proposal::{JoinArguments, ProposeArguments};
+use crate::remaining_grants::warn_of_grants;
 use crate::restart::RestartArguments;
 use crate::seal_files::record_sealed_change;
 use crate::submission::{AppliedChange, Overrides, SubmissionArguments};
@@ -101,9 +102,12 @@ impl Arguments {
 
 impl FileArguments {
     /// The session is `None` on a machine without a profile.
-    fn open_change(&self) -> Result<(ChangeFile, Option<Session>), InputError> {
+    fn open_change(
+        &self,
+        state_paths: &[PathBuf],
+    ) -> Result<(ChangeFile, Option<Session>), InputError> {
         let change: ChangeFile = read_json(&self.change)?;
-        let session = open_optional_session(&self.ledger)?;
+        let session = open_optional_session(&self.ledger, state_paths)?;
         session
             .iter()
             .try_for_each(|session| change.check_ledger(session.client.epochs().genesis_root()))?;
@@ -111,7 +115,7 @@ impl FileArguments {
     }
 
     fn show_change(&self) -> anyhow::Result<()> {
-        let (change, session) = self.open_change()?;
+        let (change, session) = self.open_change(&[])?;
         println!("{}", fetch_description(&change, session.as_ref()));
         let applied = session
             .and_then(|session| AppliedChange::find(session.client.epochs(), &change.proposal));
@@ -121,7 +125,8 @@ impl FileArguments {
 
 impl ApproveArguments {
     async fn run(self) -> anyhow::Result<()> {
-        let (change, session) = self.file.open_change()?;
+        let (change, session) =
+            self.file.open_change(&self.restart.list_gateway_paths(&self.file.ledger)?)?;
         eprintln!("{}", fetch_description(&change, session.as_ref()));
         let approver = match &self.admin_key {
             Some(path) => Approver::load_admin_key(path)?,
@@ -143,7 +148,8 @@ impl ApproveArguments {
 
 impl ApplyArguments {
     async fn run(self) -> anyhow::Result<()> {
-        let (change, session) = self.file.open_change()?;
+        let (change, session) =
+            self.file.open_change(&self.restart.list_gateway_paths(&self.file.ledger)?)?;
         let read_approvals = |descriptor: &EpochDescriptor| match &session {
             Some(session) if self.approvals.is_empty() => {
                 approve_for_all(&change, session, descriptor)
@@ -190,6 +196,15 @@ impl ApplyArguments {
         record_sealed_change(session, &change.proposal, &key_paths);
         for key in pending_keys {
             key.install_key(self.submission).await?;
+        }
+        let owners = change.proposal.actions.iter().filter_map(|action| match *action {
+            Action::SetTransferKey { member, .. } | Action::RevokeTransferKey { member } => {
+                Some(member)
+            }
+            _ => None,
+        });
+        for owner in owners.unique().collect_vec() {
+            warn_of_grants(session, owner, applied, None).await;
         }
         let latest = epochs.get_latest();
         for member in change.proposal.actions.iter().filter_map(Action::get_member) {

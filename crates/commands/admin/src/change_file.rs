@@ -1,7 +1,7 @@
 //! The file in which a proposed change travels between members.
 
 use std::marker::PhantomData;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -111,7 +111,8 @@ pub(crate) fn write_output<T: Serialize + DeserializeOwned>(
 /// Returns `None` on a machine without a profile.
 pub(crate) fn open_optional_session(
     ledger: &LedgerArguments,
+    state_paths: &[PathBuf],
 ) -> Result<Option<Session>, InputError> {
     let has_ledger = ledger.cluster.is_some() || ledger.profile.is_some();
-    has_ledger.then(|| ledger.open_offline_session()).transpose()
+    has_ledger.then(|| ledger.open_with_evidence(state_paths)).transpose()
 }

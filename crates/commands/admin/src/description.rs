@@ -5,8 +5,8 @@ use std::fmt::Write;
 use itertools::Itertools;
 use silverbrook_types::limits::ADMIN_KEY_NOTICE_MS;
 use silverbrook_types::{
-    Action, Authority, CertifiedSeal, ChangeProposal, EpochDescriptor, MemberIndex, NewMember,
-    NewValidatorKey, QuotaChange, TimeRepair, ValidatorIndex, decode_kept_seals,
+    AccountRange, Action, Authority, CertifiedSeal, ChangeProposal, EpochDescriptor, MemberIndex,
+    NewMember, NewValidatorKey, QuotaChange, TimeRepair, ValidatorIndex, decode_kept_seals,
 };
 
 use crate::change_file::ChangeFile;
@@ -165,6 +165,11 @@ fn describe_action(
         Action::KeepMembership { seals, validators } => {
             describe_membership(seals, validators.as_deref(), name_member)
         }
+        Action::DiscardHeights { retired_accounts: AccountRange { start, end } } => format!(
+            "End every unlocked grant, and retire the {} account numbers from {start} on. An account, a lock \
+             or the end of a lock that was saved above the restart's height is lost.",
+            end.0.saturating_sub(start.0)
+        ),
         Action::Restart { height, header_digest, time_repair } => format!(
             "Restart the halted ledger after height {height}, whose header is {header_digest}. Any \
              transfer that was saved at a greater height is lost.{}",

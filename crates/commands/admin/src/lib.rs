@@ -13,6 +13,7 @@ mod description;
 mod key_files;
 mod pending_key;
 mod proposal;
+mod remaining_grants;
 mod restart;
 pub mod rotation;
 mod seal_files;

@@ -101,7 +101,7 @@ struct MemberFile {
 impl ProposeArguments {
     pub fn run(self) -> anyhow::Result<()> {
         if let Some(config_path) = &self.restart.restart_from {
-            let session = open_optional_session(&self.ledger)?;
+            let session = open_optional_session(&self.ledger, &[])?;
             let (change, restart) =
                 self.restart.propose_restart(config_path, session.as_ref(), self.validity)?;
             return publish_proposal(&change, &restart.membership.descriptor, &self.output);

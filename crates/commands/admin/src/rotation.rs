@@ -1,26 +1,22 @@
 //! `rotate-key` and `revoke-key`: the changes that a member makes alone.
 
 use std::path::{Path, PathBuf};
-use std::time::Duration;
 
-use silverbrook_api::{GrantCursor, GrantRecord, GrantRole};
 use silverbrook_cli_support::error::ensure_input;
 use silverbrook_cli_support::files::{print_json, read_json, write_json};
 use silverbrook_cli_support::session::{LedgerArguments, Session};
 use silverbrook_client::ClientError;
-use silverbrook_types::limits::MAX_MEMBER_GRANTS;
-use silverbrook_types::{Action, Authority, KeyPurpose, MemberIndex};
+use silverbrook_types::{Action, Authority, Height, KeyPurpose, MemberIndex};
 
 use crate::approval::select_approvals;
 use crate::change_file::{ChangeFile, ValidityArguments};
 use crate::key_files::{KeyRole, MemberKeyFiles};
 use crate::pending_key::PendingKey;
 use crate::proposal::publish_proposal;
+use crate::remaining_grants::{read_grants, warn_of_grants};
 use crate::restart::Draft;
 use crate::seal_files::record_sealed_change;
 use crate::submission::{AppliedChange, Overrides, SubmissionArguments};
-
-const GRANT_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(clap::Args)]
 pub struct RotateArguments {
@@ -128,7 +124,7 @@ impl RotateArguments {
         let Some(applied) = result? else { return Ok(()) };
         pending_key.install_key(self.own.submission).await?;
         if self.key == KeyRole::Transfer {
-            warn_of_grants(&session, member, applied).await;
+            warn_of_grants(&session, member, applied, None).await;
         }
         print_json(&applied)
     }
@@ -149,7 +145,18 @@ impl RevokeArguments {
             actions.insert(0, KeyRole::Transfer.create_action(&rand::random(), member, purpose));
         }
         let key_path = files.get_path(KeyRole::Transfer);
-        let result = self.own.request_change(&session, &files, key_path, authority, actions).await;
+        // After the revocation, this profile may have no credential for a read.
+        let read_earlier_grants = async {
+            if is_revoked || self.own.output.is_some() {
+                None
+            } else {
+                read_grants(&session, member, Height(0)).await.ok()
+            }
+        };
+        let (earlier_page, result) = tokio::join!(
+            read_earlier_grants,
+            self.own.request_change(&session, &files, key_path, authority, actions)
+        );
         let applied = result.inspect_err(|_| {
             if is_revoked {
                 tracing::warn!(
@@ -160,28 +167,8 @@ impl RevokeArguments {
             }
         })?;
         let Some(applied) = applied else { return Ok(()) };
-        warn_of_grants(&session, member, applied).await;
+        warn_of_grants(&session, member, applied, earlier_page).await;
         print_json(&applied)
-    }
-}
-
-/// A thief of the old transfer key may have given the grants that outlast it.
-async fn warn_of_grants(session: &Session, member: MemberIndex, applied: AppliedChange) {
-    let seal =
-        *session.client.epochs().get_epoch_at(applied.height.next()).committee.start_header();
-    if seal.grant_root.is_none() {
-        return;
-    }
-    let (party, start) = ((member, GrantRole::Owner), GrantCursor::default());
-    match session.client.list_grants(party, start, MAX_MEMBER_GRANTS, seal.height, GRANT_TIMEOUT).await {
-        Ok(page) => page.grants.iter().for_each(|GrantRecord { grant, .. }| {
-            let remedy = if grant.is_locked { "change propose --end-grant" } else { "grant end --grant-id" };
-            tracing::warn!(
-                "member {} can still debit account {} until {}; if you did not grant that, run `{remedy} {}`",
-                grant.grantee, grant.account, grant.expires_at, grant.grant_id
-            );
-        }),
-        Err(error) => tracing::warn!("check the remaining grants with `grant list --role owner`: {error}"),
     }
 }
 

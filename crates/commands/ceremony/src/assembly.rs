@@ -27,12 +27,30 @@ pub fn assemble_descriptor(
     }
     // Contributions of releases 1 and 2 have no admin keys, and still yield the same genesis root.
     let circuit = if admin_keys.is_empty() { Circuit::V1 } else { Circuit::default() };
-    let rules_version = declarations.iter().map(|it| it.rules_version.unwrap_or(1)).min();
+    let rules_version = declarations.iter().map(get_rules_version).min();
     Ok(GenesisDescriptor {
         launch_nonce,
         admin_keys,
         ..create_descriptor(circuit, rules_version, members, accounts)?
     })
+}
+
+/// The ledger gets the least version, so one member could otherwise select weaker rules for all.
+pub fn check_rules_version(declarations: &[Declaration], expected: u16) -> Result<(), InputError> {
+    let oldest = declarations.iter().min_set_by_key(|it| get_rules_version(it));
+    let actual = oldest.first().map_or(expected, |it| get_rules_version(it));
+    ensure_input!(
+        actual == expected,
+        "the ledger would get rules version {actual} from the contributions of {}, expected version \
+         {expected}. Ask for new contributions, or give --rules-version {actual} if every member accepts it",
+        oldest.iter().map(|declaration| declaration.get_label()).join(", ")
+    );
+    Ok(())
+}
+
+/// The contributions of releases 1 to 4 have no version.
+fn get_rules_version(declaration: &Declaration) -> u16 {
+    declaration.rules_version.unwrap_or(1)
 }
 
 /// Returns the sum of the quotas. A member declares its own quota, but every validator provides the

@@ -21,7 +21,8 @@ use silverbrook_types::{
 };
 
 use crate::assembly::{
-    DEFAULT_ACCOUNT_QUOTA, assemble_descriptor, check_total_quota, describe_largest_quotas,
+    DEFAULT_ACCOUNT_QUOTA, assemble_descriptor, check_rules_version, check_total_quota,
+    describe_largest_quotas,
 };
 use crate::commitment::{Commitment, check_commitments, compute_accounts_digest};
 use crate::contribution::{Contribution, Declaration, check_contributions};
@@ -60,7 +61,7 @@ pub struct ContributeArguments {
     /// Accounts that the member may open after genesis
     #[arg(long, value_name = "COUNT", default_value_t = DEFAULT_ACCOUNT_QUOTA)]
     account_quota: u32,
-    /// The version of the ledger rules. The ledger gets the least one that a member gives
+    /// The version of the ledger rules. The ledger gets the least one that a member gives, if `genesis assemble` accepts it
     #[arg(long, value_name = "VERSION", default_value_t = RULES_VERSION,
         value_parser = clap::value_parser!(u16).range(1..=i64::from(RULES_VERSION)))]
     rules_version: u16,
@@ -96,6 +97,9 @@ pub struct AssembleArguments {
     /// Refuse account quotas that sum to more [default: 100,000 per member, and at least 10,000,000]
     #[arg(long, value_name = "COUNT")]
     max_total_quota: Option<u64>,
+    /// Accept this version of the ledger rules, if a contribution has an earlier one than the latest
+    #[arg(long, value_name = "VERSION", default_value_t = RULES_VERSION)]
+    rules_version: u16,
 }
 
 impl Arguments {
@@ -189,6 +193,7 @@ impl AssembleArguments {
         if let Some(expected) = self.genesis_root {
             ensure_input!(actual == expected, "the genesis root is {actual}, expected {expected}");
         } else {
+            check_rules_version(&declarations, self.rules_version)?;
             let commitments = read_json_files(&self.commitments)?;
             ensure_input!(
                 commitments.is_empty() == self.commitments.is_empty(),
@@ -214,6 +219,7 @@ impl AssembleArguments {
         output.write_genesis(&genesis, &accounts)?;
         print_json(&json!({
             "genesis_root": actual,
+            "rules_version": genesis.rules_version,
             "members": genesis.members.len(),
             "accounts": genesis.account_count,
             "total_supply": genesis.total_supply,

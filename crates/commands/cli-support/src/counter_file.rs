@@ -1,11 +1,12 @@
 //! A file with one decimal number, which several processes may raise.
 
 use std::fs::File;
-use std::io::{self, Read};
+use std::io::{self, Read, Write};
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 
-use crate::files::sync_parent;
+use crate::files::{get_parent, sync_parent};
+use crate::state_directory::{assign_owner, is_writable};
 
 /// A failed write, as on a full disk, does not withhold the result of a command.
 pub(crate) struct CounterFile {
@@ -26,6 +27,24 @@ impl CounterFile {
             Ok(value) => counter.value = value,
             Err(error) if error.kind() == io::ErrorKind::NotFound => {}
             Err(error) => counter.warn_once(&error),
+        }
+        counter
+    }
+
+    /// Like [`Self::load`], but first replaces a file that this user cannot write, as root may have left.
+    pub fn open(path: PathBuf) -> Self {
+        let mut counter = Self::load(path);
+        if counter.path.exists() && !is_writable(&counter.path) {
+            let text = counter.value.map(|value| format!("{value}\n")).unwrap_or_default();
+            let replacement = tempfile::NamedTempFile::new_in(get_parent(&counter.path));
+            let result = replacement.and_then(|mut file| {
+                file.write_all(text.as_bytes())?;
+                file.as_file().sync_all()?;
+                Ok(file.persist(&counter.path)?)
+            });
+            if let Err(error) = result.map(drop) {
+                counter.warn_once(&error);
+            }
         }
         counter
     }
@@ -71,6 +90,7 @@ impl CounterFile {
                 if current.is_none_or(|current| current > value) {
                     // The file is new, or its text may be longer.
                     file.set_len(text.len() as u64)?;
+                    assign_owner(&self.path);
                     sync_parent(&self.path)?;
                 }
             }

@@ -9,6 +9,8 @@ use silverbrook_types::{
     AddressBook, BinaryFormat, CertifiedSeal, Digest, Epoch, EpochHistory, GenesisRoot,
 };
 
+use crate::state_directory::assign_owner;
+
 const FORMAT: BinaryFormat =
     BinaryFormat { name: "an epoch cache", magic: b"silverbrook epochs\n" };
 
@@ -45,6 +47,23 @@ impl EpochCache {
         (Self { mode: CacheMode::ReadWrite, path, epochs: epochs.clone(), stored }, addresses)
     }
 
+    /// Like [`Self::load`] for the first of `directories`. It adds the later seals of the others, and takes
+    /// their addresses if it has no file.
+    pub(crate) fn load_all(
+        directories: &[PathBuf],
+        epochs: &EpochHistory,
+    ) -> (Self, KnownAddresses) {
+        let (cache, mut addresses) = Self::load(&directories[0], epochs);
+        for directory in &directories[1..] {
+            let known_epoch = epochs.get_latest().epoch();
+            let (other, other_addresses) = Self::load(directory, epochs);
+            if other.stored.0 > known_epoch || other.path.exists() && !cache.path.exists() {
+                addresses = other_addresses;
+            }
+        }
+        (cache, addresses)
+    }
+
     /// Writes the file if anything is new. A command still works without it.
     pub fn store(&mut self, addresses: KnownAddresses) {
         let current = (self.epochs.get_latest().epoch(), compute_digests(&addresses));
@@ -61,7 +80,7 @@ impl EpochCache {
             let bytes = encode_contents(self.epochs.genesis_root(), &contents);
             let write_cache = || {
                 self.path.parent().map(std::fs::create_dir_all).transpose()?;
-                replace_file(&self.path, &bytes)
+                replace_file(&self.path, &bytes).map(|()| _ = assign_owner(&self.path))
             };
             if let Err(error) = write_cache() {
                 tracing::warn!(

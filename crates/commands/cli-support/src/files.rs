@@ -15,6 +15,7 @@ pub use silverbrook_atomic_file::{get_parent, sync_parent};
 
 use crate::error::{InputContext, InputError};
 use crate::output_guard::check_replaceable;
+use crate::state_directory::assign_owner;
 use crate::verified_state::store_verified_states;
 
 /// Standard output, for all that a command has read from the ledger.
@@ -182,6 +183,7 @@ pub fn lock_file(path: &Path, command: &str) -> anyhow::Result<File> {
     // Another user, such as root, may have created the file. A lock needs no write access.
     let file = file.or_else(|error| File::open(path).map_err(|_| error));
     let file = file.with_input_context(format_args!("cannot create {}", path.display()))?;
+    assign_owner(path);
     match file.try_lock() {
         Ok(()) => Ok(file),
         Err(TryLockError::WouldBlock) => {

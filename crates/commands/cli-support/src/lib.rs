@@ -18,5 +18,6 @@ pub mod process;
 pub mod profile;
 pub mod progress;
 pub mod session;
+pub mod state_directory;
 pub mod table;
 mod verified_state;

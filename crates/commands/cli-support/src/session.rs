@@ -17,6 +17,7 @@ use crate::files::{get_parent, read_json, read_toml};
 use crate::genesis_directory::GenesisDirectory;
 use crate::keys::{KeyKind, TRANSFER_KEY_FILE, read_key_file};
 use crate::profile::{Profile, ValidatorUrls};
+use crate::state_directory::StateDirectory;
 use crate::verified_state::StateGuard;
 
 #[derive(Clone, Debug, clap::Args)]
@@ -41,8 +42,7 @@ pub struct Session {
     pub(crate) state_guard: StateGuard,
     /// Whether enough validators have answered the query for newer epochs.
     epoch_refresh: OnceLock<bool>,
-    /// Where commands keep their caches: beside the profile.
-    pub state_directory: PathBuf,
+    pub state_directory: StateDirectory,
     pub genesis_directory: GenesisDirectory,
 }
 
@@ -69,20 +69,33 @@ impl LedgerArguments {
     /// With an `archive`, which carries the seals that it needs, the session is offline. It caches no
     /// seal, because a restart may have discarded one of the archive.
     pub fn open_read_session(&self, archive: Option<&Path>) -> Result<Session, InputError> {
-        if archive.is_some() { self.load_session(CacheMode::ReadOnly) } else { self.open_session() }
+        if archive.is_some() {
+            self.load_session(CacheMode::ReadOnly, &[])
+        } else {
+            self.open_session()
+        }
     }
 
     /// Has only the cached epochs until [`Session::fetch_latest_epoch`] is called.
     pub fn open_offline_session(&self) -> Result<Session, InputError> {
-        self.load_session(CacheMode::ReadWrite)
+        self.open_with_evidence(&[])
     }
 
-    fn load_session(&self, mode: CacheMode) -> Result<Session, InputError> {
+    /// Like [`Self::open_offline_session`], and adopts the state that other users keep in `state_paths`.
+    pub fn open_with_evidence(&self, state_paths: &[PathBuf]) -> Result<Session, InputError> {
+        self.load_session(CacheMode::ReadWrite, state_paths)
+    }
+
+    fn load_session(
+        &self,
+        mode: CacheMode,
+        state_paths: &[PathBuf],
+    ) -> Result<Session, InputError> {
         match (&self.cluster, &self.profile) {
             (Some(directory), _) => {
-                Session::load_cluster(&ClusterDirectory(directory.clone()), mode)
+                Session::load_cluster(&ClusterDirectory(directory.clone()), mode, state_paths)
             }
-            (None, Some(path)) => Session::load_profile(path, mode),
+            (None, Some(path)) => Session::load_profile(path, mode, state_paths),
             (None, None) => Err(InputError("give --cluster DIR or --profile FILE".to_owned())),
         }
     }
@@ -91,10 +104,14 @@ impl LedgerArguments {
 impl Session {
     /// Like [`LedgerArguments::open_session`].
     pub fn open_cluster(directory: &ClusterDirectory) -> Result<Self, InputError> {
-        Self::load_cluster(directory, CacheMode::ReadWrite)?.check_epochs()
+        Self::load_cluster(directory, CacheMode::ReadWrite, &[])?.check_epochs()
     }
 
-    fn load_cluster(directory: &ClusterDirectory, mode: CacheMode) -> Result<Self, InputError> {
+    fn load_cluster(
+        directory: &ClusterDirectory,
+        mode: CacheMode,
+        state_paths: &[PathBuf],
+    ) -> Result<Self, InputError> {
         let manifest: ClusterManifest = read_json(&directory.get_manifest_path())?;
         let urls = manifest.validators.into_iter().map(|entry| entry.api_url);
         let profile = Profile {
@@ -106,10 +123,14 @@ impl Session {
             preferred_validator: None,
             validator_urls: ValidatorUrls::All(urls.collect()),
         };
-        Self::new(profile, &directory.0, KeySource::Cluster(directory.clone()), mode)
+        Self::new(profile, &directory.0, KeySource::Cluster(directory.clone()), mode, state_paths)
     }
 
-    fn load_profile(path: &Path, mode: CacheMode) -> Result<Self, InputError> {
+    fn load_profile(
+        path: &Path,
+        mode: CacheMode,
+        state_paths: &[PathBuf],
+    ) -> Result<Self, InputError> {
         let mut profile: Profile = read_toml(path)?;
         let directory = get_parent(path);
         profile.genesis_file = directory.join(profile.genesis_file);
@@ -119,7 +140,7 @@ impl Session {
             *file = directory.join(&*file);
         }
         let key_path = profile.transfer_key_file.clone();
-        Self::new(profile, directory, KeySource::Profile(key_path), mode)
+        Self::new(profile, directory, KeySource::Profile(key_path), mode, state_paths)
     }
 
     fn new(
@@ -127,6 +148,7 @@ impl Session {
         directory: &Path,
         keys: KeySource,
         mode: CacheMode,
+        state_paths: &[PathBuf],
     ) -> Result<Self, InputError> {
         let Profile { genesis_root, genesis_file, preferred_validator, .. } = profile;
         let genesis: GenesisDescriptor = read_json(&genesis_file)?;
@@ -138,7 +160,9 @@ impl Session {
         );
         let urls = profile.validator_urls.into_list(genesis.members.len())?;
         let epochs = EpochHistory::new(genesis).with_input_context(genesis_file.display())?;
-        let (mut epoch_cache, addresses) = EpochCache::load(directory, &epochs);
+        let state_directory = StateDirectory::new(directory);
+        let paths = [&state_directory.list_paths(), state_paths].concat();
+        let (mut epoch_cache, addresses) = EpochCache::load_all(&paths, &epochs);
         epoch_cache.mode = mode;
         let mut client =
             Client::with_epochs(epochs, &urls).with_input_context(directory.display())?;
@@ -152,9 +176,8 @@ impl Session {
         }
         let access_key_file = (profile.reader_key_file.map(|path| (path, KeyKind::Reader)))
             .or(profile.transfer_key_file.map(|path| (path, KeyKind::Transfer)));
-        let state_directory = directory.to_owned();
         let session = Self {
-            state_guard: StateGuard::new(&client, directory, epoch_cache),
+            state_guard: StateGuard::new(&client, &state_directory, &paths[1..], epoch_cache),
             client,
             preferred_validator,
             access_key_file,
@@ -197,11 +220,14 @@ impl Session {
     /// The cache is not replaced, because retired admin keys can sign a restart of a past epoch.
     fn describe_discarded_seal(&self) -> Option<String> {
         run_blocking(self.client.has_discarded_seal()).then(|| {
+            let paths = self.state_directory.list_paths();
+            let paths = paths.iter().map(|path| EpochCache::get_path(path, self.client.epochs()));
+            let paths = paths.filter(|path| path.exists()).map(|path| path.display().to_string());
             format!(
                 "the validators show a restart that has discarded a seal which this profile has verified. \
                  If the members confirm it, delete {} and the verified-* files beside it, and repeat \
                  every change of keys or members that `change members` then lacks",
-                EpochCache::get_path(&self.state_directory, self.client.epochs()).display()
+                Vec::from_iter(paths).join(" and ")
             )
         })
     }
@@ -346,7 +372,7 @@ impl Session {
     pub fn get_member_directory(&self, member: MemberIndex) -> PathBuf {
         match &self.keys {
             KeySource::Cluster(directory) => directory.get_member_path(member.0, ""),
-            KeySource::Profile(_) => self.state_directory.clone(),
+            KeySource::Profile(_) => self.state_directory.profile_directory.clone(),
         }
     }
 

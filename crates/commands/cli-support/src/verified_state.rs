@@ -1,21 +1,19 @@
-//! Stores the height and the epochs that a session has verified, beside its profile.
+//! Stores the height and the epochs that a session has verified, in its profile's state directory.
 //!
 //! Every output of [`crate::files`] first calls [`store_verified_states`]. So however the process
 //! ends, no later command reads a state older than one that this process has shown.
 
-use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
-use rustix::fs::Access;
 use silverbrook_client::{Client, HeightRecord};
-use silverbrook_types::{Digest, Epoch, EpochHistory, Height};
+use silverbrook_types::{Digest, Epoch, EpochHistory, Height, Timeline};
 
 use crate::counter_file::CounterFile;
 use crate::epoch_cache::EpochCache;
-use crate::files::get_parent;
 use crate::session::Session;
+use crate::state_directory::{StateDirectory, assign_owner, is_writable};
 
 /// Format version 4 has the number of an epoch in the place of this prefix and the timeline.
 const TIMELINE_PREFIX: &str = "timeline";
@@ -29,6 +27,8 @@ pub(crate) struct StateGuard {
     files: Arc<Mutex<StateFiles>>,
     /// Why no height can be stored.
     pub write_error: Option<String>,
+    /// Whether a stored height was found.
+    has_record: bool,
 }
 
 struct StateFiles {
@@ -37,39 +37,61 @@ struct StateFiles {
     /// stored one, which may have been copied from another host, so it needs no fsync.
     height_epoch_path: PathBuf,
     written_record: Option<HeightRecord>,
+    /// A greater height from another directory.
+    imported_record: Option<HeightRecord>,
+    /// See [`Client::get_known_account_count`].
+    account_count: CounterFile,
     /// The latest epoch at the last store.
     known_epoch: Epoch,
     epoch_cache: EpochCache,
 }
 
 impl StateGuard {
-    /// Raises the verified height of `client` to the one that is stored in `directory`.
-    pub(crate) fn new(client: &Client, directory: &Path, epoch_cache: EpochCache) -> Self {
-        let own_paths = get_paths(client, directory);
-        let writable_paths = select_writable_paths(client, directory);
-        let write_error = writable_paths.as_ref().err().map(|error| {
+    /// Raises the verified height of `client` to the greatest one that is stored in `directory` or
+    /// `other_paths`.
+    pub(crate) fn new(
+        client: &Client,
+        directory: &StateDirectory,
+        other_paths: &[PathBuf],
+        epoch_cache: EpochCache,
+    ) -> Self {
+        let write_error = directory.prepare_writes().err().map(|error| {
             format!(
                 "cannot store the verified height in {} or in the user's state directory: {error}; \
                  set XDG_STATE_HOME to a writable directory",
-                directory.display()
+                directory.profile_directory.display()
             )
         });
-        let [height_path, height_epoch_path] = writable_paths.unwrap_or(own_paths);
-        let height = CounterFile::load(height_path);
+        let [height_path, height_epoch_path, accounts_path] =
+            get_paths(client, directory.get_path());
+        let (height, account_count) =
+            (CounterFile::open(height_path), CounterFile::open(accounts_path));
         let stored_height = Height(height.get_value().unwrap_or_default());
         client.raise_verified_height(stored_height);
+        raise_account_count(client, &account_count);
         let written_record = read_header_file(&height_epoch_path, stored_height, client.epochs());
         written_record.into_iter().for_each(|record| client.raise_persistent_height(record));
         let files = Arc::new(Mutex::new(StateFiles {
             height,
             height_epoch_path,
+            account_count,
             written_record,
+            imported_record: None,
             known_epoch: client.epochs().get_latest().epoch(),
             epoch_cache,
         }));
-        let guard = Self { client: Arc::new(client.clone()), files: files.clone(), write_error };
+        let has_record = files.lock().height.get_value().is_some();
+        let mut guard = Self {
+            client: Arc::new(client.clone()),
+            files: files.clone(),
+            write_error,
+            has_record,
+        };
         client.set_state_store(move |client| files.lock().store_state(client));
         guard.discard_height_above_restart();
+        for path in other_paths {
+            guard.has_record |= guard.files.lock().import_state(client, path);
+        }
         let mut clients = CLIENTS.lock();
         clients.retain(|client| client.strong_count() > 0);
         clients.push(Arc::downgrade(&guard.client));
@@ -89,18 +111,44 @@ impl Drop for StateGuard {
 }
 
 impl StateFiles {
+    /// Returns whether `directory` has a height. This process cannot lower that one after a restart.
+    fn import_state(&mut self, client: &Client, directory: &Path) -> bool {
+        let [height_path, header_path, accounts_path] = get_paths(client, directory);
+        raise_account_count(client, &CounterFile::load(accounts_path));
+        let Some(height) = CounterFile::load(height_path).get_value().map(Height) else {
+            return false;
+        };
+        let mut record = read_header_file(&header_path, height, client.epochs())
+            .unwrap_or(HeightRecord { height, timeline: Timeline::default(), header_digest: None });
+        if let Some(height) = record.find_discarding_restart(client.epochs()) {
+            record = HeightRecord {
+                height,
+                timeline: client.epochs().get_timeline(),
+                header_digest: None,
+            };
+        }
+        if record.height > client.get_verified_height() {
+            client.raise_verified_height(record.height);
+            client.raise_persistent_height(record);
+            self.imported_record = Some(record);
+        }
+        true
+    }
+
     fn discard_height_above_restart(&mut self, client: &Client) {
         let find_restart = |record: Option<HeightRecord>| {
             Some((record?.height, record?.find_discarding_restart(client.epochs())?))
         };
         // Another process of this profile may have replaced the files since this one has read them.
-        if let Some((height, restart_height)) = find_restart(self.written_record) {
+        if let Some((height, restart_height)) =
+            find_restart(self.imported_record).or(find_restart(self.written_record))
+        {
             tracing::warn!(
                 "the ledger was restarted after height {restart_height}, but this profile had \
                  verified height {height}; the transfers in between are lost, so reconcile them"
             );
             client.discard_verified_height(height, restart_height);
-            self.written_record = None;
+            (self.written_record, self.imported_record) = (None, None);
         }
         let stored = (self.height.get_value().map(Height))
             .and_then(|height| read_header_file(&self.height_epoch_path, height, client.epochs()));
@@ -122,6 +170,9 @@ impl StateFiles {
         if let Some(record) = client.get_persistent_height().filter(|record| record.height.0 > 0) {
             self.store_record(record);
         }
+        if let count @ 1.. = client.get_known_account_count() {
+            self.account_count.raise_value(count.into());
+        }
         self.epoch_cache.store(client.get_known_addresses());
     }
 
@@ -134,10 +185,16 @@ impl StateFiles {
             let digest = header_digest.map(|digest| format!(" {digest}")).unwrap_or_default();
             // Without the file, a restart only does not lower the height.
             _ = self.height.run_if_stored(height.0, || {
-                std::fs::write(
-                    &self.height_epoch_path,
-                    format!("{height} {TIMELINE_PREFIX}{timeline}{digest}\n"),
-                )
+                let path = &self.height_epoch_path;
+                let is_new = !is_writable(path);
+                if is_new {
+                    _ = std::fs::remove_file(path);
+                }
+                std::fs::write(path, format!("{height} {TIMELINE_PREFIX}{timeline}{digest}\n"))?;
+                if is_new {
+                    assign_owner(path);
+                }
+                Ok(())
             });
         }
     }
@@ -146,45 +203,26 @@ impl StateFiles {
 impl Session {
     /// The digest of the header at the client's verified height, if it is stored.
     pub fn read_verified_digest(&self) -> Option<Digest> {
-        let path = self.state_guard.files.lock().height_epoch_path.clone();
-        read_header_file(&path, self.client.get_verified_height(), self.client.epochs())?
-            .header_digest
+        let (files, height) = (self.state_guard.files.lock(), self.client.get_verified_height());
+        let stored = read_header_file(&files.height_epoch_path, height, self.client.epochs());
+        stored.or(files.imported_record.filter(|record| record.height == height))?.header_digest
+    }
+
+    /// False if no command has verified a height with this profile, or its state is elsewhere.
+    pub fn has_stored_height(&self) -> bool {
+        self.state_guard.has_record
     }
 }
 
-fn get_paths(client: &Client, directory: &Path) -> [PathBuf; 2] {
+fn get_paths(client: &Client, directory: &Path) -> [PathBuf; 3] {
     let genesis_root = client.epochs().genesis_root().to_string();
-    ["verified-height", "verified-epoch"]
+    ["verified-height", "verified-epoch", "verified-accounts"]
         .map(|name| directory.join(format!("{name}-{genesis_root:.16}")))
 }
 
-/// The files of a profile whose `directory` is read-only are in the user's state directory.
-fn select_writable_paths(client: &Client, directory: &Path) -> io::Result<[PathBuf; 2]> {
-    let own_paths = get_paths(client, directory);
-    let check_paths = |[height_path, _]: &[PathBuf; 2]| {
-        let path = if height_path.exists() { height_path } else { get_parent(height_path) };
-        rustix::fs::access(path, Access::WRITE_OK)
-    };
-    if check_paths(&own_paths).is_ok() {
-        return Ok(own_paths);
-    }
-    let profile_digest =
-        Digest::compute("profile", &directory.canonicalize()?.as_os_str().as_encoded_bytes());
-    let state_directory =
-        xdg::BaseDirectories::new().get_state_home().ok_or(io::ErrorKind::NotFound)?;
-    let state_directory =
-        state_directory.join(format!("silverbrook/{:.16}", profile_digest.to_string()));
-    std::fs::create_dir_all(&state_directory)?;
-    let paths = get_paths(client, &state_directory);
-    check_paths(&paths)?;
-    if !paths[0].exists() {
-        for (source, target) in
-            own_paths.iter().zip(&paths).rev().filter(|(source, _)| source.exists())
-        {
-            std::fs::write(target, std::fs::read(source)?)?;
-        }
-    }
-    Ok(paths)
+fn raise_account_count(client: &Client, file: &CounterFile) {
+    let count = file.get_value().and_then(|count| count.try_into().ok());
+    client.raise_known_account_count(count.unwrap_or_default());
 }
 
 /// `None` unless the file is that of `height`.

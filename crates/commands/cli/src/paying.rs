@@ -1,23 +1,21 @@
 //! The ledger and the payment index of the member that a command pays for.
 
-use std::fs::{DirBuilder, File};
-use std::os::unix::fs::DirBuilderExt;
-use std::path::PathBuf;
+use std::fs::File;
 use std::time::Duration;
 
 use anyhow::Context;
+use silverbrook_cli_support::state_directory::Subdirectory;
 use silverbrook_client::RequestSigner;
 use silverbrook_runs::{ClientLedger, Index, RunError, get_index_directory};
 use silverbrook_types::KeyDigest;
 
-use crate::error::InputError;
+use crate::error::{InputContext, InputError};
 use crate::session::Session;
 
 pub struct PaymentContext {
     pub ledger: ClientLedger,
     pub index: Index,
-    /// `None` if the profile's directory is read-only. The index is then a temporary one.
-    directory: Option<PathBuf>,
+    directory: Subdirectory,
 }
 
 impl PaymentContext {
@@ -27,9 +25,11 @@ impl PaymentContext {
         timeout: Duration,
     ) -> anyhow::Result<Self> {
         let (root, member) = (session.client.committee().genesis_root(), signer.member());
-        let directory = create_state_directory(session, &get_index_directory(root, member));
-        let index_path = directory.as_ref().map(|directory| directory.join(Index::FILE_NAME));
-        let index = Index::open(&index_path.unwrap_or_default(), timeout)?;
+        let directory =
+            session.state_directory.create_subdirectory(&get_index_directory(root, member));
+        let directory = directory.with_input_context("cannot create the payment index")?;
+        let index = Index::open(&directory.path.join(Index::FILE_NAME), timeout)?;
+        directory.assign_owner();
         let (client, history) =
             (session.get_member_client(member)?, session.open_history(None, timeout)?);
         Ok(Self {
@@ -46,24 +46,17 @@ impl PaymentContext {
         key: KeyDigest,
         timeout: Duration,
     ) -> anyhow::Result<Option<File>> {
-        let Some(directory) = &self.directory else { return Ok(None) };
-        let path = directory.join(format!("{:.3}.lock", key.to_string()));
+        let path = self.directory.path.join(format!("{:.3}.lock", key.to_string()));
         let describe_error = || format!("cannot lock {}", path.display());
         // On NFS, an exclusive lock needs a descriptor that is open for writing.
         let file = File::create(&path).with_context(describe_error)?;
+        self.directory.assign_owner();
         let lock = tokio::task::spawn_blocking(move || file.lock().map(|()| file));
         let locked = tokio::time::timeout(timeout, lock).await;
         let locked =
             locked.context("nothing was sent, because an equal command is still running")?;
         locked?.map(Some).with_context(describe_error)
     }
-}
-
-/// A private directory beside the profile, or `None` if it is not writable.
-pub fn create_state_directory(session: &Session, name: &str) -> Option<PathBuf> {
-    let path = session.state_directory.join(name);
-    DirBuilder::new().recursive(true).mode(0o700).create(&path).ok()?;
-    tempfile::tempfile_in(&path).is_ok().then_some(path)
 }
 
 pub fn warn_of_skipped_check(error: &RunError) {

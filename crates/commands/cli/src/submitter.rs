@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use serde_json::Value;
+use silverbrook_cli_support::state_directory::Subdirectory;
 use silverbrook_client::{Client, RequestSigner, describe_clock_error};
 use silverbrook_submitter::{
     DEFAULT_KEY_RETENTION_DAYS, KeyCache, Submitter, SubmitterConfig, SubmitterError,
@@ -11,8 +12,8 @@ use silverbrook_types::Height;
 use tempfile::TempDir;
 use tokio::time::{Instant, sleep};
 
+use crate::error::InputContext;
 use crate::files::print_json;
-use crate::paying::create_state_directory;
 use crate::session::Session;
 
 const LOCK_RETRY_DELAY: Duration = Duration::from_millis(50);
@@ -29,11 +30,12 @@ pub struct RetentionArguments {
     pub ignore_pruned_keys: bool,
 }
 
-/// A submitter whose cache is beside the profile.
+/// A submitter whose cache is in the profile's state directory.
 pub struct CommandSubmitter {
     pub submitter: Submitter,
-    /// Holds the cache instead, while another command uses that one or its directory is read-only.
+    /// Holds the cache instead, while another command uses that one.
     _temporary_directory: Option<TempDir>,
+    _directory: Subdirectory,
     is_cache_locked: bool,
 }
 
@@ -93,28 +95,36 @@ impl CommandSubmitter {
     ) -> anyhow::Result<Self> {
         let (root, member) = (session.client.committee().genesis_root(), signer.member());
         let name = format!("key-cache/{:.16}-{member}-keys", root.to_string());
+        let directory = session.state_directory.create_subdirectory(&name);
+        let directory = directory.with_input_context("cannot create the key cache")?;
         let (opened, is_cache_locked) = loop {
-            let opened =
-                create_state_directory(session, &name).map(|path| (KeyCache::open(&path), path));
-            let is_locked = matches!(opened, Some((Err(SubmitterError::Locked), _)));
+            let opened = KeyCache::open(&directory.path);
+            let is_locked = matches!(opened, Err(SubmitterError::Locked));
             if !is_locked || Instant::now() >= deadline {
                 break (opened, is_locked);
             }
             sleep(LOCK_RETRY_DELAY).await;
         };
+        directory.assign_owner();
         let (cache, temporary_directory) = match opened {
-            None | Some((Err(SubmitterError::Locked), _)) => {
+            Err(SubmitterError::Locked) => {
                 let directory = TempDir::new()?;
                 (KeyCache::open(directory.path())?, Some(directory))
             }
-            Some((result, path)) => {
-                (result.map_err(|error| anyhow::anyhow!("{}: {error}", path.display()))?, None)
-            }
+            result => (
+                result.map_err(|error| anyhow::anyhow!("{}: {error}", directory.path.display()))?,
+                None,
+            ),
         };
         let client = session.get_member_client(member)?;
         cache.clear_if_discarded(&client).await?;
         let submitter = Submitter::start(client, signer.clone(), cache, config.clone())?;
-        Ok(Self { submitter, _temporary_directory: temporary_directory, is_cache_locked })
+        Ok(Self {
+            submitter,
+            _temporary_directory: temporary_directory,
+            _directory: directory,
+            is_cache_locked,
+        })
     }
 }
 

@@ -62,7 +62,7 @@ impl GrantArguments {
             let outcomes =
                 submit_operations(session, signer.member(), operations.collect()).await?;
             let ids = outcomes.into_iter().filter_map(Outcome::get_grant_id);
-            anyhow::Ok(ids.zip(terms).map(|(id, terms)| (terms.account, Grant { id, terms })))
+            anyhow::Ok(ids.zip(terms).map(|(id, terms)| (terms.account, Grant::new(id, terms))))
         };
         let grants = try_join_all(members.map(create_own)).await?.into_iter().flatten();
         Ok(Delegations(grants.filter(|(id, _)| (id.0 as usize) < accounts.len()).collect()))
@@ -96,7 +96,8 @@ async fn submit_operations(
     let Completion::Saved(saved) = completion else {
         bail!("the grants of member {member} were not saved within {SUBMIT_TIMEOUT:?}");
     };
-    for outcome in saved.outcomes() {
+    // An idle grant is on an account that does not exist. The table holds it nevertheless.
+    for outcome in saved.outcomes().iter().filter(|&&outcome| outcome != Outcome::UnknownAccount) {
         ensure!(
             outcome.get_grant_id().is_some(),
             "a grant of member {member} got {}",

@@ -10,6 +10,9 @@ use crate::{ErrorCode, Problem};
 
 const UNKNOWN_RESTART_RETRY_MS: u64 = 1000;
 
+/// The caller's timeline, once it knows a restart. A node that lacks that restart refuses the read.
+pub const TIMELINE_HEADER: &str = "silverbrook-timeline";
+
 /// The position of an operation in the ledger's total order, written `height-index`. It means the
 /// same on every validator.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use silverbrook_types::limits::MAX_REQUEST_OPERATIONS;
 use silverbrook_types::{
     AccountId, Amount, Grant, GrantEvent, GrantFilter, GrantId, GrantKey, GrantProof, GrantTerms,
-    Height, MemberIndex, Reference,
+    Height, LedgerClock, MemberIndex, Operation, Reference,
 };
 use utoipa::ToSchema;
 
@@ -60,6 +60,9 @@ pub struct GrantRecord {
     /// Null unless `owner` owns the account. Such a grant debits nothing, and its grantee never sees it.
     #[schema(value_type = Option<String>, required = true)]
     pub balance: Option<Amount>,
+    /// The owner's transfer key was revoked, so the account takes no deposits until the lock ends or is renewed.
+    #[serde(default)]
+    pub suspends_deposits: bool,
     #[schema(value_type = u64)]
     pub height: Height,
 }
@@ -86,7 +89,7 @@ pub struct GrantFields {
     pub account: AccountId,
     #[schema(value_type = u16)]
     pub grantee: MemberIndex,
-    /// The grant is live in the batches with an earlier timestamp.
+    /// The grant is live in the batches that are ordered earlier.
     #[schema(value_type = String, format = DateTime)]
     pub expires_at: Timestamp,
     /// The owner can neither debit the account nor end the grant.
@@ -104,9 +107,12 @@ pub struct TermFields {
     pub is_locked: bool,
     /// `0` if it has none.
     pub reference: String,
+    /// The operation could only renew the grant with its `grant_id`.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_renewal: bool,
 }
 
-/// It does not show that the owner owns the account. Read the grant for that, and for its balance.
+/// Under rules version 2, it does not show that the owner owns the account. Read the grant for its balance.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct GrantChange {
     #[schema(inline)]
@@ -131,9 +137,11 @@ impl GrantRecord {
 }
 
 impl TermFields {
-    pub fn new(terms: GrantTerms, reference: &Reference) -> Self {
-        let GrantTerms { account, grantee, expiry_ms, is_locked } = terms;
-        Self { account, grantee, expiry_ms, is_locked, reference: reference.to_string() }
+    /// `None` unless `operation` creates or renews a grant.
+    pub fn new(operation: &Operation, reference: &Reference) -> Option<Self> {
+        let GrantTerms { account, grantee, expiry_ms, is_locked } = operation.get_grant_terms()?;
+        let (reference, is_renewal) = (reference.to_string(), operation.get_grant_id().is_some());
+        Some(Self { account, grantee, expiry_ms, is_locked, reference, is_renewal })
     }
 }
 
@@ -176,9 +184,11 @@ impl TryFrom<String> for GrantCursor {
     }
 }
 
-impl From<Grant> for GrantFields {
-    fn from(Grant { id, terms }: Grant) -> Self {
+impl GrantFields {
+    /// `clock` is that of the height at which the grant has these terms.
+    pub fn new(Grant { id, terms, .. }: Grant, clock: &LedgerClock) -> Self {
         let GrantTerms { account, grantee, expiry_ms, is_locked } = terms;
+        let expiry_ms = clock.to_unix_ms(expiry_ms);
         let expires_at =
             expiry_ms.try_into().ok().and_then(|ms| Timestamp::from_millisecond(ms).ok());
         let expires_at = expires_at.unwrap_or(Timestamp::MAX);
@@ -188,12 +198,12 @@ impl From<Grant> for GrantFields {
 
 impl GrantChange {
     /// `None` for a debit.
-    pub fn from_event(event: GrantEvent) -> Option<Self> {
+    pub fn from_event(event: GrantEvent, get_clock: impl FnOnce() -> LedgerClock) -> Option<Self> {
         let (event, grant) = match event {
             GrantEvent::Debit(_) | GrantEvent::DeniedDebit(_) => return None,
             GrantEvent::Created(grant) => (GrantChangeKind::Created, grant),
             GrantEvent::Ended(grant) => (GrantChangeKind::Ended, grant),
         };
-        Some(Self { event, grant: grant.into() })
+        Some(Self { event, grant: GrantFields::new(grant, &get_clock()) })
     }
 }

@@ -2,8 +2,8 @@
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use silverbrook_types::{
-    AccountId, Amount, FeedTransfer, GrantEvent, GrantId, GrantTerms, Height, MemberIndex,
-    Operation, Reference, Request, RequestId, RequestKey, Timeline, Transfer,
+    AccountId, Amount, EpochHistory, FeedTransfer, GrantEvent, GrantId, GrantTerms, Height,
+    MemberIndex, Operation, Reference, Request, RequestId, RequestKey, Timeline, Transfer,
 };
 use utoipa::{IntoParams, ToSchema};
 
@@ -259,9 +259,16 @@ impl OperationRecord {
                 let transfer = Transfer { from, to, amount, reference, linked };
                 Operation::from_debit(transfer, self.grant_id)
             }
-            (None, Some(TermFields { account, grantee, expiry_ms, is_locked, reference })) => {
+            (
+                None,
+                Some(TermFields { account, grantee, expiry_ms, is_locked, reference, is_renewal }),
+            ) => {
                 let terms = GrantTerms { account, grantee, expiry_ms, is_locked };
-                Operation::CreateGrant { terms, reference: reference.parse().ok()? }
+                let reference = reference.parse().ok()?;
+                match self.grant_id.filter(|_| is_renewal) {
+                    Some(grant_id) => Operation::RenewGrant { grant_id, terms, reference },
+                    None => Operation::CreateGrant { terms, reference },
+                }
             }
             (None, None) => self.grant_id.map_or(Operation::OpenAccount, Operation::EndGrant),
         })
@@ -349,6 +356,7 @@ impl FeedEntry {
         height: Height,
         timestamp_ms: u64,
         transfer: &FeedTransfer,
+        epochs: &EpochHistory,
     ) -> Self {
         let record = TransferRecord {
             height,
@@ -361,7 +369,9 @@ impl FeedEntry {
             grant_id: transfer.grant.map(GrantEvent::get_grant_id),
             payer: transfer.get_payer().filter(|&payer| payer != transfer.request.member),
         };
-        let grant = transfer.grant.and_then(GrantChange::from_event);
+        let grant = transfer
+            .grant
+            .and_then(|event| GrantChange::from_event(event, || epochs.get_clock_at(height)));
         let is_outgoing =
             grant.is_none() && (record.member == member || record.payer == Some(member));
         Self { record, is_outgoing, is_incoming: transfer.payee == Some(member), grant }

@@ -10,7 +10,9 @@ use rand::{RngExt, SeedableRng};
 use silverbrook_executor::execute_batch;
 use silverbrook_reference_ledger::{GrantGenerator, LedgerWithGrants, ReferenceLedger};
 use silverbrook_state::State;
-use silverbrook_types::limits::{MAX_GRANT_LIFETIME_MS, MAX_MEMBER_GRANTS, MAX_REQUEST_BYTES};
+use silverbrook_types::limits::{
+    MAX_GRANT_LIFETIME_MS, MAX_MEMBER_GRANTS, MAX_REQUEST_BYTES, RULES_VERSION,
+};
 use silverbrook_types::*;
 
 const MEMBER_COUNT: u16 = 4;
@@ -32,6 +34,8 @@ struct Ledger {
     members: MemberRegistry,
     state: State,
     table: GrantTable,
+    /// That of a voter, which has seen no outcome since the last seal.
+    ordering_table: GrantTable,
     model: LedgerWithGrants,
     timestamp_ms: u64,
     request_count: u128,
@@ -39,7 +43,7 @@ struct Ledger {
 
 impl Ledger {
     fn new() -> Self {
-        Self::with_rules(2)
+        Self::with_rules(RULES_VERSION)
     }
 
     fn with_rules(rules_version: u16) -> Self {
@@ -51,11 +55,17 @@ impl Ledger {
             |id| Account { owner: MemberIndex(id as u16 % MEMBER_COUNT), balance: Amount(BALANCE) };
         let accounts = (0..ACCOUNT_COUNT).map(create_account).collect_vec();
         let quotas = vec![1; MEMBER_COUNT.into()];
+        let mut model = LedgerWithGrants::new(ReferenceLedger {
+            accounts: accounts.clone(),
+            quotas: quotas.clone(),
+        });
+        model.rules_version = rules_version;
         Self {
             members: MemberRegistry::new(&genesis),
-            state: State::new(accounts.clone(), quotas.clone()).unwrap(),
+            state: State::new(accounts, quotas).unwrap(),
             table: GrantTable::default(),
-            model: LedgerWithGrants::new(ReferenceLedger { accounts, quotas }),
+            ordering_table: GrantTable::default(),
+            model,
             timestamp_ms: 0,
             request_count: 0,
         }
@@ -82,6 +92,7 @@ impl Ledger {
         let mut batch = Batch::new(requests);
         batch.set_grant_decisions(self.table.decide_batch(
             &self.members,
+            Height(1),
             self.timestamp_ms + 1,
             &batch,
         ));
@@ -91,7 +102,12 @@ impl Ledger {
     fn execute_batch(&mut self, batch: &Batch) -> Vec<Outcome> {
         self.timestamp_ms += 1;
         let (root, timestamp_ms) = (self.members.genesis_root(), self.timestamp_ms);
-        assert!(self.table.has_valid_decisions(&self.members, timestamp_ms, batch));
+        assert!(self.ordering_table.has_valid_decisions(
+            &self.members,
+            Height(1),
+            timestamp_ms,
+            batch
+        ));
         let parent = BatchRef { height: Height(0), id: BatchId::default() };
         let chained =
             ChainBatch::with_round(parent, Round(1), timestamp_ms, Arc::new(batch.clone()));
@@ -101,7 +117,11 @@ impl Ledger {
         let (witness, _) =
             execute_batch(&mut self.state, root, Height(1), batch.collect_input()).unwrap();
         let outcomes = batch.derive_outcomes(&witness.outcomes);
-        self.table = self.table.apply_batch(timestamp_ms, batch);
+        self.table = self.table.apply_executed_batch(timestamp_ms, batch, &witness.outcomes);
+        self.ordering_table = match batch.seal {
+            Some(_) => self.table.clone(),
+            None => self.ordering_table.apply_batch(timestamp_ms, batch),
+        };
 
         self.model.start_batch(timestamp_ms, batch.seal.as_deref());
         let requests = batch.requests.iter().map(|signed| &signed.request);
@@ -168,6 +188,11 @@ fn create_grant(account: u32, grantee: u16, expiry_ms: u64, is_locked: bool) -> 
         terms: GrantTerms { account, grantee, expiry_ms, is_locked },
         reference: 0,
     }
+}
+
+fn renew_grant(grant_id: GrantId, account: u32) -> Operation {
+    let terms = create_grant(account, GRANTEE, 2 * EXPIRY_MS, true).get_grant_terms().unwrap();
+    Operation::RenewGrant { grant_id, terms, reference: 7 }
 }
 
 fn create_leg(
@@ -242,7 +267,7 @@ fn capture_needs_the_live_grant_of_that_account_to_that_signer() {
 
 #[test]
 fn grant_on_a_foreign_or_unopened_account_neither_debits_nor_locks_it() {
-    let mut ledger = Ledger::new();
+    let mut ledger = Ledger::with_rules(2);
     let ids = [1, ACCOUNT_COUNT, u32::MAX].map(|account| ledger.give_grant(OTHER, account, true));
     let captures = [create_debit(1, 1, Some(ids[0])), create_debit(ACCOUNT_COUNT, 1, Some(ids[1]))];
     assert_eq!(
@@ -251,6 +276,52 @@ fn grant_on_a_foreign_or_unopened_account_neither_debits_nor_locks_it() {
     );
     assert_eq!(ledger.execute_operations(OWNER, &[create_debit(1, 1, None)]), [APPLIED]);
     assert_eq!(ledger.execute_operations(OTHER, &[Operation::PLACEHOLDER]), [Outcome::Invalid]);
+}
+
+#[test]
+fn grant_on_a_foreign_account_is_rejected_in_no_feed_and_suspends_no_deposits() {
+    let mut ledger = Ledger::new();
+    let locks =
+        [1, ACCOUNT_COUNT, 3].map(|account| create_grant(account, GRANTEE, EXPIRY_MS, true));
+    let outcomes = ledger.clone().execute_operations(OTHER, &locks);
+    assert_eq!(outcomes[..2], [Outcome::NotOwner, Outcome::UnknownAccount]);
+    assert_eq!(ledger.list_feeds(OTHER, &locks), [vec![], vec![], vec![2], vec![2]]);
+    ledger.execute_seal(Action::RevokeTransferKey { member: MemberIndex(OTHER) });
+    assert_eq!(ledger.execute_operations(0, &[create_leg(0, 1, 1, None, false)]), [APPLIED]);
+}
+
+#[test]
+fn lock_of_a_revoked_key_takes_no_deposit_until_it_is_renewed_or_ended() {
+    let mut ledger = Ledger::new();
+    let id = ledger.give_grant(OWNER, 1, true);
+    ledger.execute_seal(Action::RevokeTransferKey { member: MemberIndex(OWNER) });
+    assert_eq!(borsh::from_slice::<GrantTable>(&encode(&ledger.table)).unwrap(), ledger.table);
+    let deposit = [create_leg(0, 1, 5, None, false)];
+    assert_eq!(
+        ledger.execute_operations(0, &deposit),
+        [Outcome::Denied(Denial::DepositsSuspended)]
+    );
+    assert_eq!(
+        ledger.execute_operations(GRANTEE, &[create_debit(1, BALANCE, Some(id))]),
+        [APPLIED]
+    );
+    for (signer, operation) in [(OWNER, renew_grant(id, 1)), (GRANTEE, Operation::EndGrant(id))] {
+        let mut ledger = ledger.clone();
+        ledger.execute_operations(signer, &[operation]);
+        assert_eq!(ledger.execute_operations(0, &deposit), [APPLIED]);
+    }
+}
+
+#[test]
+fn renewal_needs_the_signers_live_grant_on_that_account() {
+    let mut ledger = Ledger::new();
+    let id = ledger.give_grant(OWNER, 1, true);
+    let renewals = [renew_grant(id, 5), renew_grant(id, 1)];
+    assert_eq!(ledger.execute_operations(OTHER, &renewals), [NO_GRANT; 2]);
+    assert_eq!(ledger.execute_operations(OWNER, &renewals), [NO_GRANT, Outcome::Granted(id)]);
+    ledger.execute_operations(GRANTEE, &[Operation::EndGrant(id)]);
+    assert_eq!(ledger.execute_operations(OWNER, &renewals), [NO_GRANT; 2]);
+    assert_eq!(ledger.execute_operations(OWNER, &[create_debit(1, 1, None)]), [APPLIED]);
 }
 
 #[test]
@@ -320,6 +391,7 @@ fn revocation_and_freezing_end_only_unlocked_grants_and_a_quorum_ends_a_lock() {
         ledger.execute_seal(action);
         assert!(!ledger.table.has_valid_decisions(
             &ledger.members,
+            Height(1),
             ledger.timestamp_ms + 1,
             &early_batch
         ));
@@ -365,7 +437,7 @@ fn batch_with_an_omitted_added_or_misnumbered_verdict_is_invalid_and_causes_no_p
     for forged in forgeries.into_iter().filter(|forged| *forged != verdicts) {
         let mut batch = honest.clone();
         batch.set_grant_decisions(Some(GrantDecisions { verdicts: forged, ..Default::default() }));
-        assert!(!ledger.table.has_valid_decisions(&ledger.members, 2, &batch));
+        assert!(!ledger.table.has_valid_decisions(&ledger.members, Height(1), 2, &batch));
         ledger.table.apply_batch(2, &batch).compute_root();
         let root = ledger.members.genesis_root();
         let result =
@@ -480,7 +552,8 @@ fn proof_shows_exactly_the_selected_grants() {
 fn random_batches_follow_the_sequential_model() {
     let mut statuses = Vec::new();
     for seed in 0..200 {
-        let (mut ledger, mut rng) = (Ledger::new(), Xoshiro256PlusPlus::seed_from_u64(seed));
+        let mut ledger = Ledger::with_rules(if seed % 4 == 0 { 2 } else { RULES_VERSION });
+        let mut rng = Xoshiro256PlusPlus::seed_from_u64(seed);
         let list_accounts =
             |member: u16| [member, member + MEMBER_COUNT].map(|id| AccountId(id.into())).into();
         let mut generator = GrantGenerator::new((0..MEMBER_COUNT).map(list_accounts).collect(), 30);
@@ -505,12 +578,19 @@ fn random_batches_follow_the_sequential_model() {
                         ledger.timestamp_ms,
                     ));
                 }
+                if ledger.model.rules_version >= 3 && rng.random_ratio(1, 5) {
+                    let Grant { id: grant_id, mut terms, .. } =
+                        generator.draw_grant(&mut rng, signer);
+                    terms.expiry_ms += rng.random_range(0..10);
+                    let renewal = Operation::RenewGrant { grant_id, terms, reference: 0 };
+                    operations.extend((terms.grantee != signer).then_some(renewal));
+                }
                 let signed = requests.push_mut(ledger.create_request(signer.0, &operations));
                 generator.record_request(ledger.members.genesis_root(), &signed.request);
             }
             statuses.extend(ledger.execute_requests(requests).iter().map(|it| it.as_str()));
         }
     }
-    // Each status but `grant_limit_exceeded`.
-    assert_eq!(statuses.iter().unique().count(), 11, "{:?}", statuses.iter().counts());
+    // Each status but `grant_limit_exceeded` and `retired_account`.
+    assert_eq!(statuses.iter().unique().count(), 12, "{:?}", statuses.iter().counts());
 }

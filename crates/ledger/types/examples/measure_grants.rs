@@ -5,6 +5,7 @@
 use std::hint::black_box;
 use std::time::Instant;
 
+use silverbrook_types::Height;
 use silverbrook_types::limits::MAX_MEMBER_GRANTS;
 use silverbrook_types::*;
 
@@ -55,7 +56,7 @@ fn main() {
     let mut locks = create_batch(|member| {
         (0..MAX_MEMBER_GRANTS as u32).map(|index| create_lock(member, 2 * index)).collect()
     });
-    locks.set_grant_decisions(empty.decide_batch(&members, 1, &locks));
+    locks.set_grant_decisions(empty.decide_batch(&members, Height(1), 1, &locks));
     let full = empty.apply_batch(1, &locks);
     println!("a full table has {} bytes", encode(&full).len());
 
@@ -69,10 +70,10 @@ fn main() {
             let renewal = (member < renewal_count).then(|| create_lock(member, 0));
             create_transfers(member).chain(renewal).collect()
         });
-        batch.set_grant_decisions(table.decide_batch(&members, 2, &batch));
+        batch.set_grant_decisions(table.decide_batch(&members, Height(2), 2, &batch));
         table.compute_root();
         let ordering_us = measure_median_us(|| {
-            assert!(table.has_valid_decisions(&members, 2, &batch));
+            assert!(table.has_valid_decisions(&members, Height(2), 2, &batch));
             table.apply_batch(2, &batch)
         });
         let finality_us = measure_median_us(|| table.apply_batch(2, &batch).compute_root());

@@ -9,9 +9,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use crate::limits::{MAX_BATCH_EXTENSION_BYTES, MAX_BATCH_OPERATIONS};
 use crate::request::verify_signatures;
 use crate::{
-    BatchSalt, Digest, GrantDecisions, Height, LaneKey, MemberOperation, MemberRegistry, Outcome,
-    Request, RequestError, RequestKey, RowOutcome, RulesError, Seal, SealError, SignedRequest,
-    TaggedField, TaggedList, Verdict, deserialize_requests, read_vector,
+    BatchSalt, Digest, GrantDecisions, Height, LaneKey, MemberOperation, MemberRegistry, Operation,
+    Outcome, Request, RequestError, RequestKey, RowOutcome, RulesError, Seal, SealError,
+    SignedRequest, TaggedField, TaggedList, Verdict, deserialize_requests, read_vector,
 };
 
 /// Stands before the request count of a batch with a seal, and is followed by the seal.
@@ -44,7 +44,8 @@ impl TaggedField for BatchField {
 
     fn get_rules_version(&self) -> u16 {
         match self {
-            Self::Grants(_) | Self::Salt(_) => 2,
+            Self::Grants(decisions) => decisions.get_rules_version(),
+            Self::Salt(_) => 2,
         }
     }
 }
@@ -154,22 +155,31 @@ impl Batch {
     /// The row of each operation, in execution order. It accepts any verdicts.
     pub fn collect_operations(&self) -> Vec<MemberOperation> {
         let mut rows = Vec::with_capacity(self.count_operations());
-        self.requests.iter().for_each(|signed| rows.extend(signed.request.iterate_operations()));
-        for (index, verdict) in self.get_verdicts() {
-            if let (Some(row), Verdict::Denied(_)) = (rows.get_mut(*index as usize), verdict) {
-                row.deny_transfer();
+        let mut verdicts = self.get_verdicts().iter().peekable();
+        for SignedRequest { request, .. } in &self.requests {
+            for operation in &request.operations {
+                let verdict = verdicts.next_if(|entry| entry.0 as usize == rows.len());
+                let verdict = verdict.map(|entry| &entry.1);
+                let is_placeholder = operation.get_grant_terms().is_some()
+                    && !matches!(verdict, Some(Verdict::GrantedIfOwner(_)));
+                let operation = if is_placeholder { &Operation::PLACEHOLDER } else { operation };
+                let mut row = operation.create_row(request.key.member);
+                if let Some(Verdict::Denied(_)) = verdict {
+                    row.deny_transfer();
+                }
+                rows.push(row);
             }
         }
         rows
     }
 
-    /// The outcome of each operation, given that of each row. A verdict explains an `Invalid` row,
-    /// so a prover has no choice between two results.
+    /// The outcome of each operation, given that of each row. A verdict explains one outcome of
+    /// its row, so a prover has no choice between two results.
     pub fn derive_outcomes(&self, row_outcomes: &[RowOutcome]) -> Vec<Outcome> {
         let mut outcomes: Vec<_> = row_outcomes.iter().copied().map(Outcome::from).collect();
         for (index, verdict) in self.get_verdicts() {
-            if let Some(outcome @ Outcome::Invalid) = outcomes.get_mut(*index as usize) {
-                *outcome = verdict.into();
+            if row_outcomes.get(*index as usize).is_some_and(|&row| verdict.explains_outcome(row)) {
+                outcomes[*index as usize] = verdict.into();
             }
         }
         outcomes

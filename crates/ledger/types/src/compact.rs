@@ -22,6 +22,7 @@ const OPEN_ACCOUNT: u8 = 16;
 const DELEGATED_TRANSFER: u8 = 32;
 const CREATE_GRANT: u8 = 48;
 const END_GRANT: u8 = 64;
+const RENEW_GRANT: u8 = 80;
 /// Set in the member index, instead of `EXTENSION_MARKER`, if the extension is compact too.
 const COMPACT_EXTENSION_MARKER: u32 = 1 << 16;
 const BORSH_EXTENSION_MARKER: u32 = EXTENSION_MARKER as u32;
@@ -214,6 +215,7 @@ fn encode_operation(
         Operation::DelegatedTransfer { .. } => DELEGATED_TRANSFER,
         Operation::CreateGrant { .. } => CREATE_GRANT,
         Operation::EndGrant(_) => END_GRANT,
+        Operation::RenewGrant { .. } => RENEW_GRANT,
     };
     output.push(kind | if operation.is_linked() { LINKED } else { 0 } | code);
     if let Some(account) = opened_account {
@@ -228,6 +230,9 @@ fn encode_operation(
         }
         Operation::CreateGrant { terms, reference } => append_encoding(output, &(terms, reference)),
         Operation::EndGrant(grant_id) => append_encoding(output, grant_id),
+        Operation::RenewGrant { grant_id, terms, reference } => {
+            append_encoding(output, &(grant_id, terms, reference))
+        }
     }
 }
 
@@ -264,6 +269,10 @@ fn decode_operation(input: &mut &[u8], reference: &mut u64) -> Option<(Operation
         CREATE_GRANT => {
             let (terms, reference) = <(GrantTerms, u64)>::deserialize(input).ok()?;
             Operation::CreateGrant { terms, reference }
+        }
+        RENEW_GRANT => {
+            let (grant_id, terms, reference) = BorshDeserialize::deserialize(input).ok()?;
+            Operation::RenewGrant { grant_id, terms, reference }
         }
         END_GRANT => Operation::EndGrant(GrantId::deserialize(input).ok()?),
         _ => return None,

@@ -3,7 +3,7 @@
 /// Version of every signed or stored format. `crates/ledger/types/README.md` says how to change a format.
 pub const FORMAT_VERSION: u16 = 1;
 /// The latest version of the ledger rules. Each epoch names its own.
-pub const RULES_VERSION: u16 = 2;
+pub const RULES_VERSION: u16 = 3;
 /// Rules that only a test build of the validator accepts, to test the switch to a later version.
 pub const TEST_RULES_VERSION: u16 = 1000;
 /// Their only difference, in place of `MAX_REQUEST_OPERATIONS`.

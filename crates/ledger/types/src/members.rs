@@ -5,9 +5,9 @@ use std::sync::Arc;
 use crate::keys::EpochKeys;
 use crate::limits::{MIN_EPOCH_MS, RULES_VERSION};
 use crate::{
-    ApprovedChange, ChangeError, Epoch, EpochDescriptor, FinalityHeader, GenesisDescriptor,
-    GenesisRoot, LedgerId, MemberIndex, Request, RequestScheme, Rules, RulesError, Seal, SealError,
-    TimelineId, ValidatorIndex,
+    AccountId, AccountRange, ApprovedChange, CertifiedSeal, ChangeError, Epoch, EpochDescriptor,
+    FinalityHeader, GenesisDescriptor, GenesisRoot, Height, LedgerId, MemberIndex, Request,
+    RequestScheme, RestartEffects, Rules, RulesError, Seal, SealError, TimelineId, ValidatorIndex,
 };
 
 /// Cheap to clone.
@@ -22,6 +22,9 @@ pub struct MemberRegistry {
     member_count: usize,
     pub(crate) rules_version: u16,
     pub(crate) timeline_id: Option<TimelineId>,
+    retired_accounts: Arc<[AccountRange]>,
+    /// With the first height of the epoch, if that follows a restart.
+    restart_effects: Option<(Height, Arc<RestartEffects>)>,
     scheme: Arc<dyn RequestScheme>,
 }
 
@@ -48,6 +51,8 @@ impl MemberRegistry {
             member_count,
             rules_version: RULES_VERSION,
             timeline_id: None,
+            retired_accounts: Arc::default(),
+            restart_effects: None,
             scheme,
         }
     }
@@ -70,7 +75,43 @@ impl MemberRegistry {
         } else {
             start_ms.saturating_add(1)
         };
-        Self { epoch, start_ms, unbound_ids_end_ms, member_count, scheme, ..*self }
+        Self { epoch, start_ms, unbound_ids_end_ms, member_count, scheme, ..self.clone() }
+    }
+
+    /// Follows [`Self::create_successor`]. `link` leads from the descriptor `previous` to `next`.
+    pub(crate) fn apply_seal(
+        &mut self,
+        link: &CertifiedSeal,
+        previous: &EpochDescriptor,
+        next: &EpochDescriptor,
+    ) {
+        self.rules_version = next.rules_version;
+        self.retired_accounts = next.retired_accounts[..].into();
+        let height = link.header().height.next();
+        if link.seal.find_restart().is_some()
+            && self.get_rules().is_ok_and(|rules| rules.applies_restarts)
+        {
+            // A restart can follow another without a batch between them.
+            let mut effects = self.get_restart_effects(height).cloned().unwrap_or_else(|| {
+                RestartEffects { previous_clock: previous.clock.clone(), ..Default::default() }
+            });
+            effects.add_seal(link);
+            effects.clock = next.clock.clone();
+            self.restart_effects = Some((height, Arc::new(effects)));
+        }
+    }
+
+    pub(crate) fn get_restart_effects(&self, height: Height) -> Option<&RestartEffects> {
+        self.restart_effects.as_ref().filter(|entry| entry.0 == height).map(|entry| &*entry.1)
+    }
+
+    pub(crate) fn has_retired_accounts(&self) -> bool {
+        !self.retired_accounts.is_empty()
+    }
+
+    /// See [`Action::DiscardHeights`](crate::Action::DiscardHeights).
+    pub fn is_retired(&self, account: AccountId) -> bool {
+        self.retired_accounts.iter().any(|range| range.contains_account(account))
     }
 
     pub fn genesis_root(&self) -> GenesisRoot {

@@ -43,6 +43,13 @@ pub enum Operation {
     },
     /// It applies also if an earlier debit of its call has failed.
     EndGrant(GrantId),
+    /// Like `CreateGrant`, but denied unless the signer's grant on the account has `grant_id`.
+    RenewGrant {
+        grant_id: GrantId,
+        terms: GrantTerms,
+        /// As for a transfer.
+        reference: u64,
+    },
 }
 
 /// The result of an operation in receipts, lanes and feeds: the proved outcome of its row, or the
@@ -111,14 +118,30 @@ impl Operation {
     pub fn get_debit(&self) -> Option<&Transfer> {
         match self {
             Self::Transfer(transfer) | Self::DelegatedTransfer { transfer, .. } => Some(transfer),
-            Self::OpenAccount | Self::CreateGrant { .. } | Self::EndGrant(_) => None,
+            Self::OpenAccount
+            | Self::CreateGrant { .. }
+            | Self::EndGrant(_)
+            | Self::RenewGrant { .. } => None,
+        }
+    }
+
+    /// The terms of the grant that the operation creates or renews.
+    pub fn get_grant_terms(&self) -> Option<GrantTerms> {
+        match *self {
+            Self::CreateGrant { terms, .. } | Self::RenewGrant { terms, .. } => Some(terms),
+            Self::Transfer(_)
+            | Self::OpenAccount
+            | Self::DelegatedTransfer { .. }
+            | Self::EndGrant(_) => None,
         }
     }
 
     /// The existing grant that the operation names.
     pub fn get_grant_id(&self) -> Option<GrantId> {
         match *self {
-            Self::DelegatedTransfer { grant_id, .. } | Self::EndGrant(grant_id) => Some(grant_id),
+            Self::DelegatedTransfer { grant_id, .. }
+            | Self::EndGrant(grant_id)
+            | Self::RenewGrant { grant_id, .. } => Some(grant_id),
             Self::Transfer(_) | Self::OpenAccount | Self::CreateGrant { .. } => None,
         }
     }
@@ -137,7 +160,8 @@ impl Operation {
         match self {
             Self::Transfer(Transfer { reference, .. })
             | Self::DelegatedTransfer { transfer: Transfer { reference, .. }, .. }
-            | Self::CreateGrant { reference, .. } => Some(reference),
+            | Self::CreateGrant { reference, .. }
+            | Self::RenewGrant { reference, .. } => Some(reference),
             Self::OpenAccount | Self::EndGrant(_) => None,
         }
     }
@@ -149,6 +173,7 @@ impl Operation {
             Self::Transfer(_) | Self::OpenAccount => 0,
             Self::DelegatedTransfer { .. } => size_of::<GrantId>(),
             Self::CreateGrant { .. } | Self::EndGrant(_) => VERDICT_BYTES,
+            Self::RenewGrant { .. } => VERDICT_BYTES + size_of::<GrantId>(),
         }
     }
 }

@@ -31,7 +31,7 @@ pub enum RowOutcome {
 }
 
 impl Operation {
-    /// The operation's row, unless the grant rules deny it.
+    /// The operation's row, unless its verdict changes that.
     pub fn create_row(&self, signer: MemberIndex) -> MemberOperation {
         let (member, operation) = match *self {
             Self::Transfer(transfer) => (signer, RowOperation::Transfer(transfer)),
@@ -39,11 +39,20 @@ impl Operation {
             Self::DelegatedTransfer { transfer, grant_id } => {
                 (grant_id.get_owner(), RowOperation::Transfer(transfer))
             }
-            Self::CreateGrant { .. } | Self::EndGrant(_) => {
-                (signer, RowOperation::Transfer(Transfer::PLACEHOLDER))
+            Self::CreateGrant { terms, .. } | Self::RenewGrant { terms, .. } => {
+                (signer, RowOperation::Transfer(Transfer::create_owner_probe(terms.account)))
             }
+            Self::EndGrant(_) => (signer, RowOperation::Transfer(Transfer::PLACEHOLDER)),
         };
         MemberOperation { member, operation }
+    }
+}
+
+impl Transfer {
+    /// No balance reaches its amount, so its outcome only shows whether the row's member owns `account`.
+    fn create_owner_probe(account: AccountId) -> Self {
+        let to = AccountId((account == AccountId(0)).into());
+        Self { from: account, to, amount: Amount(u64::MAX), ..Self::default() }
     }
 }
 

@@ -23,6 +23,11 @@ pub struct Rules {
     pub salts_batches: bool,
     /// The number of rounds by which a validator's votes may run ahead of the certificates (rule S8).
     pub pipeline_depth: u64,
+    /// Whether the row of a new grant proves that its signer owns the account.
+    pub proves_grant_owners: bool,
+    /// Whether a restart has [`RestartEffects`](crate::RestartEffects), and a transfer to an account that
+    /// it retires is denied. Otherwise a request with such a transfer is invalid.
+    pub applies_restarts: bool,
 }
 
 const RULES_1: Rules = Rules {
@@ -33,6 +38,8 @@ const RULES_1: Rules = Rules {
     binds_request_id: false,
     salts_batches: false,
     pipeline_depth: 0,
+    proves_grant_owners: false,
+    applies_restarts: false,
 };
 const RULES_2: Rules = Rules {
     version: 2,
@@ -43,12 +50,14 @@ const RULES_2: Rules = Rules {
     pipeline_depth: 2,
     ..RULES_1
 };
+const RULES_3: Rules =
+    Rules { version: 3, proves_grant_owners: true, applies_restarts: true, ..RULES_2 };
 const TEST_RULES: Rules = Rules {
     version: TEST_RULES_VERSION,
     max_request_operations: TEST_RULES_REQUEST_OPERATIONS,
-    ..RULES_2
+    ..RULES_3
 };
-static RULES_TABLE: [Rules; 3] = [RULES_1, RULES_2, TEST_RULES];
+static RULES_TABLE: [Rules; 4] = [RULES_1, RULES_2, RULES_3, TEST_RULES];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum RulesError {
@@ -95,6 +104,7 @@ impl Operation {
         match self {
             Self::Transfer(_) | Self::OpenAccount => 1,
             Self::DelegatedTransfer { .. } | Self::CreateGrant { .. } | Self::EndGrant(_) => 2,
+            Self::RenewGrant { .. } => 3,
         }
     }
 }

@@ -234,10 +234,10 @@ impl HistoryVerifier {
         }
         let Some(grants) = &mut self.grants else { return Ok(()) };
         let members = &self.epochs.get_epoch_at(header.height).members;
-        if !grants.has_valid_decisions(members, header.timestamp_ms, batch) {
+        if !grants.has_valid_decisions(members, header.height, header.timestamp_ms, batch) {
             return Err(BatchError::Verdicts.into());
         }
-        *grants = grants.apply_batch(header.timestamp_ms, batch);
+        *grants = grants.apply_finalized_batch(finalized);
         Ok(grants.check_root(header)?)
     }
 

@@ -19,6 +19,7 @@ use crate::failover::MAX_HEDGING_CALLS;
 use crate::keyring::Keyring;
 use crate::linger::LingerEstimator;
 use crate::liveness::Probes;
+use crate::opening::OpeningState;
 use crate::routing::{CallableValidators, Route, Suspensions};
 use crate::{CallError, ClientError, Endpoint, HeightRecord, KnownAddresses};
 
@@ -63,6 +64,7 @@ pub(crate) struct Shared {
     pub(crate) heights_sampled_at: tokio::sync::Mutex<Option<Instant>>,
     /// When an overdue submission last asked a validator for its height.
     pub(crate) height_polled_at: Mutex<Instant>,
+    pub(crate) opening: OpeningState,
     state_store: OnceLock<StateStore>,
     /// The highest height that an earlier process verified.
     restored_height: Mutex<Option<HeightRecord>>,
@@ -112,6 +114,7 @@ impl Client {
             last_full_refresh: tokio::sync::Mutex::default(),
             confirmations: Confirmations::default(),
             background_refresh_due_at: Mutex::new(Instant::now()),
+            opening: OpeningState::default(),
             state_store: OnceLock::new(),
             restored_height: Mutex::default(),
             discarded_height: OnceLock::new(),

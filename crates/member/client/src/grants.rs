@@ -5,15 +5,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use silverbrook_api::{
-    ErrorCode, GrantCursor, GrantPage, GrantQuery, GrantRecord, GrantRole, MAX_PROVED_GRANTS_BYTES,
-    Problem, ProvedGrants, paths,
+    ErrorCode, GrantCursor, GrantFields, GrantPage, GrantQuery, GrantRecord, GrantRole,
+    MAX_PROVED_GRANTS_BYTES, Problem, ProvedGrants, paths,
 };
 use silverbrook_hedging::MIN_HEDGE_DELAY;
 use silverbrook_state::AccountProof;
 use silverbrook_types::limits::{MAX_MEMBER_GRANTS, MAX_PAGE_ENTRIES};
 use silverbrook_types::{
-    Account, AccountId, FinalityHeader, Grant, GrantCondition, GrantFilter, GrantId, GrantKey,
-    GrantTerms, Height, MemberIndex, encode,
+    Account, AccountId, Call, ContentDigest, FinalityHeader, Grant, GrantCondition, GrantFilter,
+    GrantId, GrantKey, GrantTerms, Height, LockState, MemberIndex, Operation, encode,
 };
 
 use crate::certificates::SharedCertificate;
@@ -35,6 +35,36 @@ impl Client {
     /// ahead of Unix time.
     pub fn convert_grant_expiry(&self, expires_at: Rfc3339Time) -> u64 {
         self.epochs().get_clock().to_timestamp_ms(expires_at.to_unix_ms())
+    }
+
+    /// Whether the call with `content_digest`, which is saved at `height`, had the terms of `call`. Its
+    /// operation differs after a repair of the ledger's time, or if rules version 2 had no renewals.
+    pub fn is_same_grant_call(
+        &self,
+        call: &Call,
+        height: Height,
+        content_digest: ContentDigest,
+    ) -> bool {
+        let [operation] = call.operations[..] else { return false };
+        let Some(terms) = operation.get_grant_terms() else { return false };
+        let (clock, saved_clock) = (self.epochs().get_clock(), self.epochs().get_clock_at(height));
+        let reference = operation.get_numeric_reference().unwrap_or_default();
+        let has_renewals = self.epochs().get_epoch_at(height).descriptor.rules_version
+            >= operation.get_rules_version();
+        // While a repair lasts, two Unix times have one timestamp.
+        let first_ms = clock.to_unix_ms(terms.expiry_ms);
+        let times_ms = [first_ms, first_ms.saturating_add(1)].into_iter();
+        times_ms.filter(|&unix_ms| clock.to_timestamp_ms(unix_ms) == terms.expiry_ms).any(
+            |unix_ms| {
+                let terms = GrantTerms { expiry_ms: saved_clock.to_timestamp_ms(unix_ms), ..terms };
+                let saved = match operation.get_grant_id().filter(|_| has_renewals) {
+                    Some(grant_id) => Operation::RenewGrant { grant_id, terms, reference },
+                    None => Operation::CreateGrant { terms, reference },
+                };
+                Call { operations: vec![saved], ..call.clone() }.compute_content_digest()
+                    == content_digest
+            },
+        )
     }
 
     /// Returns `None` unless the grant is live, at a finalized height of at least `min_height`.
@@ -94,8 +124,8 @@ impl Client {
         Ok(locks.map(|grant| grant.terms.account).collect())
     }
 
-    /// Fails if a grant of `owner` with `terms` would debit nothing. The ledger accepts a grant on any
-    /// account, because validators vote before they know its owner.
+    /// Fails if a grant of `owner` with `terms` would debit nothing. Under rules version 2, the ledger
+    /// reports a grant on any account as applied.
     pub async fn check_grant_parties(
         &self,
         owner: MemberIndex,
@@ -193,13 +223,18 @@ impl VerifiedGrants {
     }
 
     fn iterate_records(&self, client: &Client) -> impl Iterator<Item = GrantRecord> {
-        let clock = client.epochs().get_clock();
-        self.iterate_live_grants().map(move |mut grant| {
-            grant.terms.expiry_ms = clock.to_unix_ms(grant.terms.expiry_ms);
+        let clock = client.epochs().get_clock_at(self.header.height);
+        self.iterate_live_grants().map(move |grant| {
             let account = self.accounts.get(&grant.terms.account);
             let owned = account.filter(|account| account.owner == grant.id.get_owner());
             let balance = owned.map(|account| account.balance);
-            GrantRecord { grant: grant.into(), balance, height: self.header.height }
+            let suspends_deposits = grant.lock_state == LockState::Revoked;
+            GrantRecord {
+                grant: GrantFields::new(grant, &clock),
+                balance,
+                suspends_deposits,
+                height: self.header.height,
+            }
         })
     }
 }

@@ -62,6 +62,7 @@ mod lane;
 mod linger;
 mod liveness;
 mod omission;
+mod opening;
 mod payments;
 mod position;
 mod prediction;

@@ -55,13 +55,27 @@ impl Client {
         let (condition, limit) = (GrantCondition::Keys(keys.collect()), debits.len());
         let filter = GrantFilter { condition, start: GrantKey::default(), limit };
         let query = GrantQuery { filter, accounts: Some(Vec::from_iter(ids)) };
-        let read = self.read_grants(query, min_height, timeout).await?;
+        let mut read = self.read_grants(query.clone(), min_height, timeout).await?;
+        if read.header.grant_root.is_some() && self.epochs().has_revocation() {
+            // A lock on a credited account may suspend its deposits. Only the first read shows its owner.
+            let find_key = |&(Transfer { to, .. }, _): &(Transfer, _)| {
+                Some(GrantKey { owner: read.accounts.get(&to)?.owner, account: to })
+            };
+            let mut query = query;
+            if let GrantCondition::Keys(keys) = &mut query.filter.condition {
+                keys.extend(debits.iter().filter_map(find_key));
+                query.filter.limit = keys.len();
+            }
+            read = self.read_grants(query, read.header.height, timeout).await?;
+        }
 
         // An honest quorum certifies only valid tables.
         let table = GrantTable::from_grants(&read.grants).unwrap_or_default();
         let batch = Batch::new(vec![SignedRequest { request, signature: Default::default() }]);
         let timestamp_ms = read.get_next_timestamp_ms();
-        let decisions = table.decide_batch(members, timestamp_ms, &batch).unwrap_or_default();
+        let decisions = table
+            .decide_batch(members, read.header.height.next(), timestamp_ms, &batch)
+            .unwrap_or_default();
         let legs = debits.into_iter().zip(0..).map(|((transfer, payer), index)| Leg {
             transfer,
             payer,

@@ -42,6 +42,10 @@ pub struct GrantBody {
     /// Until the grant expires or the grantee ends it, this member can neither debit the account nor
     /// end the grant.
     is_locked: bool,
+    /// Only renew this grant: the status is `no_grant` if it has ended. It needs rules version 3.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>, nullable = false)]
+    grant_id: Option<GrantId>,
     /// As for a transfer. The feeds of both members repeat it.
     #[serde(default, deserialize_with = "deserialize_reference")]
     #[schema(value_type = Option<String>, max_length = 140, nullable = false)]
@@ -87,7 +91,11 @@ pub async fn create_grant(
     let terms = GrantTerms { account, grantee, expiry_ms, is_locked };
     let mut call = Call::default();
     let reference = body.reference.clone().unwrap_or_default();
-    call.push_operation(Operation::CreateGrant { terms, reference: 0 }, reference);
+    let operation = match body.grant_id {
+        Some(grant_id) => Operation::RenewGrant { grant_id, terms, reference: 0 },
+        None => Operation::CreateGrant { terms, reference: 0 },
+    };
+    call.push_operation(operation, reference);
     gateway.submitter.check_rules(&call).map_err(GatewayError::from)?;
     // An owner never changes, so no earlier attempt has passed a check that this one fails.
     if caller.token.check_call(&call).is_ok() {
@@ -181,7 +189,9 @@ pub async fn get_grant(
 /// Fails if `call` creates a grant whose expiry no batch would accept now. An earlier attempt may be saved.
 pub fn check_expiries(gateway: &GatewayState, call: &Call) -> Result<(), Problem> {
     let get_now_ms = || gateway.client.get_timestamp_ms();
-    let is_invalid = |operation: &Operation| matches!(operation, Operation::CreateGrant { terms, .. } if !terms.has_valid_expiry(get_now_ms()));
+    let is_invalid = |operation: &Operation| {
+        operation.get_grant_terms().is_some_and(|terms| !terms.has_valid_expiry(get_now_ms()))
+    };
     if call.operations.iter().any(is_invalid) {
         let detail =
             "expires_at has passed, or is more than 400 days ahead; this call changed nothing";

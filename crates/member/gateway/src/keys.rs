@@ -201,6 +201,7 @@ impl<'a> KeyAccess<'a> {
         let status = self.find_use(Some(call)).await?;
         let KeyStatus::Resolved(Resolution::Saved(record)) = &status else { return Ok(status) };
         let has_call = record.content_digest == call.compute_content_digest()
+            || self.gateway.client.is_same_grant_call(call, record.height, record.content_digest)
             || self.find_release1_call()?.is_some_and(|(_, location)| {
                 location.request_id == record.request_id && location.has_call(call)
             });

@@ -136,7 +136,9 @@ impl Permissions {
             Operation::Transfer(transfer) | Operation::DelegatedTransfer { transfer, .. } => {
                 self.has_account(transfer.from)
             }
-            Operation::CreateGrant { terms, .. } => self.has_account(terms.account),
+            Operation::CreateGrant { terms, .. } | Operation::RenewGrant { terms, .. } => {
+                self.has_account(terms.account)
+            }
             Operation::OpenAccount | Operation::EndGrant(_) => self.accounts.is_none(),
         });
         is_allowed.then_some(()).ok_or(Violation::Account)
@@ -147,7 +149,9 @@ impl Permissions {
             return Err(Violation::ReadOnly);
         }
         let manages_grant = |operation: &Operation| match operation {
-            Operation::CreateGrant { .. } | Operation::EndGrant(_) => true,
+            Operation::CreateGrant { .. }
+            | Operation::RenewGrant { .. }
+            | Operation::EndGrant(_) => true,
             Operation::Transfer(_)
             | Operation::DelegatedTransfer { .. }
             | Operation::OpenAccount => false,

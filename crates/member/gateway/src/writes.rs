@@ -20,6 +20,7 @@ use crate::bodies::{EmptyBody, SavedSubmission, TransferList};
 use crate::call_log::{CallEvent, CallLog};
 use crate::keys::{KeyAccess, KeyStatus};
 use crate::late_results::log_result_later;
+use crate::reads::{READ_TIMEOUT, describe_client_error};
 use crate::settlement::ZeroLegs;
 use crate::state::Gateway;
 use crate::tokens::Token;
@@ -91,8 +92,12 @@ pub async fn open_account(
     Query(query): Query<WaitQuery>,
     _: EmptyBody,
 ) -> Saved {
-    caller.log_call(&gateway, CallEvent::OpenAccount)?;
     let call = Call { operations: vec![Operation::OpenAccount], ..Call::default() };
+    if caller.token.check_call(&call).is_ok() {
+        let skip = gateway.submitter.skip_retired_accounts(READ_TIMEOUT);
+        skip.await.map_err(describe_client_error)?;
+    }
+    caller.log_call(&gateway, CallEvent::OpenAccount)?;
     caller.submit_call(&gateway, call, None, query).await
 }
 

@@ -243,6 +243,14 @@ pub fn explain_rejection(
         Outcome::Denied(Denial::NoGrant) => {
             format!("the signer has no live grant with this id on account {from}")
         }
+        Outcome::Denied(Denial::RetiredAccount) => {
+            format!(
+                "a restart has retired the number of account {to}; ask the payee for its new account"
+            )
+        }
+        Outcome::Denied(Denial::DepositsSuspended) => {
+            format!("account {to} has a lock from a revoked key, so it takes no deposits")
+        }
         Outcome::Applied
         | Outcome::Opened(_)
         | Outcome::QuotaExceeded

@@ -183,12 +183,12 @@ impl State {
         match tokio::time::timeout(timeout, self.wait_until_final(handle)).await.ok()? {
             Ok(state) => {
                 if let CallState::Resolved(Resolution::Saved(record)) = &state {
-                    let store = self.persist_cached_height(record.height);
+                    let store = self.persist_record(record);
                     tokio::time::timeout(timeout.max(MIN_CONFIRMATION_TIMEOUT), store)
                         .await
                         .ok()?;
                 }
-                handle.convert_resolution(&state)
+                handle.convert_resolution(&state, &self.client)
             }
             Err(error) => {
                 _ = self.failure.set(error);

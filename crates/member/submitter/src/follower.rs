@@ -42,6 +42,8 @@ struct Follower {
     /// Ahead of the cache's cursor by `records`.
     cursor: LaneCursor,
     records: Records,
+    /// The clock with which the cache has assigned calls to days.
+    clock: LedgerClock,
     indexer: KeylessIndexer,
     /// Earlier links are pruned, and an earlier release has read them into the cache.
     legacy_end_ms: u64,
@@ -55,7 +57,9 @@ pub(crate) async fn follow_lane(state: Arc<State>) -> Result<()> {
     let reader = LaneReader::new(&state.client, state.signer.member(), Lane::Keys);
     let cursor = state.view.borrow().cursor;
     let indexer = KeylessIndexer::new(&state);
+    let epoch = state.client.epochs().get_epoch(cursor.get_epoch_number());
     let mut follower = Follower {
+        clock: epoch.map(|epoch| epoch.descriptor.clock.clone()).unwrap_or_default(),
         state,
         reader,
         cursor,
@@ -218,7 +222,21 @@ impl Follower {
         }
     }
 
+    /// A repair of the ledger's time moves the calls that have a future timestamp to the day of the repair.
+    async fn apply_time_repair(&mut self) -> Result<()> {
+        let clock = self.state.client.epochs().get_clock();
+        if clock != self.clock {
+            self.records.iter_mut().for_each(|(_, record)| _ = record.assign_day(&clock));
+            let write = self
+                .state
+                .run_blocking(move |state| state.cache.assign_days(&clock).map(|()| clock));
+            self.clock = write.await?;
+        }
+        Ok(())
+    }
+
     async fn publish_records(&mut self, is_caught_up: bool) -> Result<()> {
+        self.apply_time_repair().await?;
         let refill = self.refill.take_if(|_| is_caught_up);
         if let Some(LaneStart { after, since_ms }) = refill {
             self.cursor.gap = (since_ms > 0).then_some(Gap { after, end_ms: since_ms });

@@ -2,7 +2,8 @@
 
 use std::sync::Arc;
 
-use silverbrook_types::{ContentDigest, Operation};
+use silverbrook_client::Client;
+use silverbrook_types::{Call, ContentDigest, Operation};
 use tokio::sync::SetOnce;
 
 use crate::cache::AcceptedCall;
@@ -21,6 +22,8 @@ pub struct CallHandle {
 #[derive(Clone, PartialEq, Eq)]
 struct SubmissionSummary {
     content_digest: ContentDigest,
+    /// The call, if it creates or renews a grant. Its first attempt may have had another digest.
+    grant_call: Option<Box<Call>>,
     annotation: Vec<u8>,
     is_refusal: bool,
     deadline_ms: Option<u64>,
@@ -49,15 +52,17 @@ impl CallHandle {
     }
 
     /// The holder's answer, given that `state` is the one of its key.
-    pub(crate) fn convert_resolution(&self, state: &CallState) -> Option<Resolution> {
+    pub(crate) fn convert_resolution(
+        &self,
+        state: &CallState,
+        client: &Client,
+    ) -> Option<Resolution> {
         let (resolution, is_own) = match state {
             CallState::Resolved(resolution) => (resolution, true),
             CallState::Pending(call) => (call.get_resolution()?, self.is_own(call)),
         };
         Some(match (resolution, &self.submitted) {
-            (Resolution::Saved(record), Some(own))
-                if record.content_digest != own.content_digest =>
-            {
+            (Resolution::Saved(record), Some(own)) if !own.is_content_of(record, client) => {
                 Resolution::Conflict(record.clone())
             }
             // Another call was refused, so the key is free and the holder's call was never sent.
@@ -72,9 +77,18 @@ impl CallHandle {
 }
 
 impl SubmissionSummary {
+    fn is_content_of(&self, record: &CallRecord, client: &Client) -> bool {
+        record.content_digest == self.content_digest
+            || (self.grant_call.as_ref()).is_some_and(|call| {
+                client.is_same_grant_call(call, record.height, record.content_digest)
+            })
+    }
+
     fn new(submission: &Submission) -> Self {
         Self {
             content_digest: submission.content_digest,
+            grant_call: (submission.call.operations.first().and_then(Operation::get_grant_terms))
+                .map(|_| Box::new(submission.call.clone())),
             annotation: submission.call.annotation.clone(),
             is_refusal: submission.is_refusal(),
             deadline_ms: submission.extension.deadline_ms,

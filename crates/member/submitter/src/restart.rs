@@ -4,13 +4,15 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use silverbrook_client::{Client, EpochId, HeightRecord, find_fork_height, get_unix_time_ms};
-use silverbrook_types::{Digest, Epoch, EpochHistory, Height, TimelineId};
+use silverbrook_client::{
+    Client, ClientError, EpochId, HeightRecord, find_fork_height, get_unix_time_ms,
+};
+use silverbrook_types::{Digest, Epoch, EpochHistory, Height, LedgerClock, TimelineId};
 use tokio::time::{Instant, sleep};
 
 use crate::cache::LaneCursor;
 use crate::preview::find_cached_namespace_height;
-use crate::{KeyCache, Result, State, SubmitterError};
+use crate::{Annotation, CallRecord, KeyCache, Result, State, Submitter, SubmitterError};
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(100);
 /// Bounds the calls that a validator causes by reporting an epoch that does not exist.
@@ -40,6 +42,16 @@ impl LaneCursor {
     }
 }
 
+impl CallRecord {
+    /// Makes a call with a daily limit count on the day that `clock` gives its timestamp. Returns whether
+    /// that is another day.
+    pub(crate) fn assign_day(&mut self, clock: &LedgerClock) -> bool {
+        let Some(Annotation::Spending(budget, _)) = &mut self.annotation else { return false };
+        let assigned = budget.with_time(clock.to_unix_ms(self.timestamp_ms));
+        std::mem::replace(budget, assigned) != assigned
+    }
+}
+
 /// Returns the cursor and the verified height of `cache`, without any height that `epochs` discards.
 pub(crate) fn recover_cache(
     cache: &KeyCache,
@@ -56,6 +68,16 @@ pub(crate) fn recover_cache(
         truncate_cache(cache, &mut cursor, height, epochs)?;
     }
     Ok((cursor, cache.read_verified_height()?))
+}
+
+impl Submitter {
+    /// See [`Client::skip_retired_accounts`].
+    pub async fn skip_retired_accounts(
+        &self,
+        timeout: Duration,
+    ) -> std::result::Result<(), ClientError> {
+        self.state.client.skip_retired_accounts(&self.state.signer, timeout).await
+    }
 }
 
 impl KeyCache {
@@ -167,8 +189,13 @@ impl State {
         truncation.await.and(Err(SubmitterError::DiscardedHeight(cursor.height)))
     }
 
-    /// Passes the `height` of a cached result to the client's state store, before it is returned.
-    pub(crate) async fn persist_cached_height(self: &Arc<Self>, height: Height) {
+    /// Passes the height of a cached result, and any opened account, to the client's state store before
+    /// `record` is returned.
+    pub(crate) async fn persist_record(self: &Arc<Self>, record: &CallRecord) {
+        if self.client.record_opened_accounts(&record.outcomes) {
+            self.run_blocking(|state| state.client.store_verified_state()).await;
+        }
+        let height = record.height;
         if height <= self.start_height && height.0 > self.persisted_height.load(Ordering::Acquire) {
             let record =
                 self.view.borrow().cursor.create_height_record(height, self.client.epochs());
@@ -268,7 +295,7 @@ mod tests {
     use silverbrook_types::Call;
 
     use super::*;
-    use crate::{Owner, Resolution, Submission, Submitter, SubmitterConfig};
+    use crate::{Owner, Resolution, Submission, SubmitterConfig};
 
     const TIMEOUT: Duration = Duration::from_secs(60);
 

@@ -337,7 +337,8 @@ impl Finality {
         let outcomes = &proof.signed().value.outcomes;
         self.owners.record_opened(&batch, outcomes);
         let result = (*self.tip).clone().replay_batch(&header, &batch, outcomes, &self.owners)?;
-        self.tip_grants = self.tip_grants.apply_batch(header.timestamp_ms, &batch);
+        self.tip_grants =
+            self.tip_grants.apply_executed_batch(header.timestamp_ms, &batch, outcomes);
         self.tip_grants.check_root(&header)?;
         self.finalize_height(certificates, certificate, batch, &proof, Arc::new(result), history);
         Ok(())
@@ -408,7 +409,9 @@ impl Finality {
                     batch.version_1_block().map_or(HeaderVersion::V2, |_| HeaderVersion::V1);
                 let history_root;
                 (*history, history_root) = append_history(parent_history.as_deref(), proof)?;
-                *grants = parent_grants.apply_batch(batch.timestamp_ms, &batch.batch);
+                let outcomes = &proof.signed().value.outcomes;
+                *grants =
+                    parent_grants.apply_executed_batch(batch.timestamp_ms, &batch.batch, outcomes);
                 let proved = proof.create_proved_batch(self.epoch, batch, history_root, grants);
                 self.owners.record_opened(proved.batch, proved.outcomes);
                 let input = (parent.header, proof.signed().clone());

@@ -43,7 +43,12 @@ impl GrantHistory {
 
     /// Rule O2: whether `appended`, as the next batch of the chain, holds the decisions of the grant rules.
     pub fn has_valid_decisions(&self, members: &MemberRegistry, appended: &ChainBatch) -> bool {
-        self.get_last().1.has_valid_decisions(members, appended.timestamp_ms, &appended.batch)
+        self.get_last().1.has_valid_decisions(
+            members,
+            appended.height,
+            appended.timestamp_ms,
+            &appended.batch,
+        )
     }
 
     fn get_last(&self) -> &(Height, GrantTable) {

@@ -1,6 +1,6 @@
 //! Whether a member approves a restart (rules D3, D4 and D8).
 
-use silverbrook_types::{Action, Ed25519PublicKey, Epoch, FinalityHeader, MemberIndex};
+use silverbrook_types::{AccountId, Action, Ed25519PublicKey, Epoch, FinalityHeader, MemberIndex};
 
 use crate::losses::check_losses;
 use crate::{
@@ -15,6 +15,8 @@ pub struct ApprovalRequest {
     pub may_have_lost_approval: bool,
     /// The identity keys whose secrets are on this host.
     pub identity_keys: Vec<Ed25519PublicKey>,
+    /// The greatest number of accounts that the member's profile has verified.
+    pub known_account_count: u32,
     /// This host's clock. It can only cause a refusal.
     pub unix_ms: u64,
 }
@@ -48,6 +50,7 @@ pub fn decide_approval(
         (request.consent.discard_through, history.compute_start_ms(request.unix_ms));
     let accepted_losses = check_losses(restart, evidence, kept_seal, discard_through, now_ms)?;
     check_key_changes(restart, &chains, &request.consent)?;
+    check_retired_accounts(restart, request.known_account_count, &accepted_losses)?;
     restart.check_times(request.unix_ms)?;
 
     let mut approved_restarts = evidence.approved_restarts.clone();
@@ -76,6 +79,23 @@ pub fn decide_approval(
     signed_headers.extend(&history.unfinalized_headers);
     let has_intact_record = disk.has_intact_record(history);
     Ok(ApprovalDecision { approved_restarts, has_intact_record, signed_headers, accepted_losses })
+}
+
+/// Rule D10.
+fn check_retired_accounts(
+    restart: &Restart,
+    known_count: u32,
+    losses: &Losses,
+) -> Result<(), Refusal> {
+    match restart.proposal.find_retired_accounts() {
+        None if losses.0.is_empty() => Ok(()),
+        None => Err(Refusal::UndeclaredLoss(losses.clone())),
+        Some(range) if known_count <= range.end.0 => Ok(()),
+        Some(range) => Err(Refusal::ReusedAccount {
+            account: AccountId(known_count - 1),
+            count: known_count.saturating_sub(range.start.0),
+        }),
+    }
 }
 
 /// Returns whether `restart` replaces the member's validator key. Fails if this host lacks the new one.

@@ -1,8 +1,9 @@
 //! Builds the proposal of a restart.
 
+use silverbrook_types::limits::MAX_ACCOUNTS;
 use silverbrook_types::{
-    Action, Authority, ChangeProposal, MemberIndex, NewValidatorKey, SealChain, ValidatorIndex,
-    encode,
+    AccountId, AccountRange, Action, Authority, ChangeProposal, EpochDescriptor, MemberIndex,
+    NewValidatorKey, Rules, SealChain, ValidatorIndex, encode,
 };
 
 use crate::membership::{list_revocations, select_kept_seals};
@@ -15,6 +16,14 @@ pub struct DraftRequest {
     pub validity_ms: u64,
     /// The proposer's clock.
     pub unix_ms: u64,
+    /// Whether saved heights may be lost even if more than a third of the validators are intact.
+    pub may_discard_heights: bool,
+    /// The number of accounts at the restart's height.
+    pub account_count: u32,
+    /// How many account numbers to retire, beyond those that the evidence shows.
+    pub retired_margin: u32,
+    /// The greatest number of accounts that the proposer's profile has verified.
+    pub known_account_count: u32,
 }
 
 /// The restart after `history` that keeps the key changes of `chains`, and replaces no validator key.
@@ -23,22 +32,33 @@ pub fn create_draft(
     chains: &[KnownChain],
     request: DraftRequest,
 ) -> Result<Restart, Refusal> {
-    let DraftRequest { validators, validity_ms, unix_ms } = request;
+    let DraftRequest { ref validators, validity_ms, unix_ms, .. } = request;
     let (header, kept_seals) = (history.get_last_header(), select_kept_seals(&history, chains));
     let descriptor = history.kept_epochs.get_latest().verify_membership(&kept_seals)?.descriptor;
+    let time_repair = history.plan_time_repair(unix_ms);
     let mut actions = vec![
         Action::Restart {
             height: header.height,
             header_digest: header.compute_digest(),
-            time_repair: history.plan_time_repair(unix_ms),
+            time_repair,
         },
         Action::BindSignatures { proposed_at_ms: unix_ms },
     ];
     let header_digests = history.list_header_digests();
     actions
         .extend((!header_digests.is_empty()).then_some(Action::CertifyHeights { header_digests }));
-    actions
-        .push(Action::KeepMembership { seals: encode(&SealChain(kept_seals.clone())), validators });
+    let seals = encode(&SealChain(kept_seals.clone()));
+    actions.push(Action::KeepMembership { seals, validators: validators.clone() });
+    // Otherwise the installation needs so many intact validators that one holds every saved height.
+    let expects_lost_disks = validators.is_some() && time_repair.is_none();
+    if request.may_discard_heights || expects_lost_disks || !kept_seals.is_empty() {
+        let retired_accounts = select_retired_accounts(&request, &descriptor, chains);
+        actions.push(Action::DiscardHeights { retired_accounts });
+    }
+    let version = Rules::get_latest_version(descriptor.proof_parameters);
+    actions.extend(
+        (version > descriptor.rules_version).then_some(Action::SetRulesVersion { version }),
+    );
     let mut proposal = ChangeProposal {
         authority: Authority::Quorum,
         sequence: descriptor.quorum_sequence,
@@ -50,6 +70,20 @@ pub fn create_draft(
         proposal.actions.extend(list_revocations(&history, &kept_seals, &next, &chain.epochs));
     }
     create_valid_restart(history, proposal)
+}
+
+/// Members open accounts above the numbers that an earlier restart has retired, also on another branch.
+fn select_retired_accounts(
+    request: &DraftRequest,
+    descriptor: &EpochDescriptor,
+    chains: &[KnownChain],
+) -> AccountRange {
+    let known_end =
+        (chains.iter().map(|chain| chain.epochs.get_latest().descriptor.get_retired_end().0))
+            .chain([descriptor.get_retired_end().0, request.known_account_count])
+            .fold(request.account_count, u32::max);
+    let end = known_end.saturating_add(request.retired_margin).min(MAX_ACCOUNTS);
+    AccountRange { start: AccountId(request.account_count), end: AccountId(end) }
 }
 
 /// Adds `keys`, each of which must have been generated for `draft`. Each voids its member's pending changes.

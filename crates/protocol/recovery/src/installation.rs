@@ -1,6 +1,6 @@
 //! Whether a member installs a restart that a quorum has approved (rules D3 and D7 to D9).
 
-use silverbrook_types::{Epoch, Height, compute_quorum};
+use silverbrook_types::{Action, Epoch, Height, compute_quorum};
 
 use crate::losses::check_losses;
 use crate::{Consent, Evidence, Losses, Refusal, Restart, Source, check_key_changes};
@@ -48,11 +48,19 @@ pub fn decide_installation(
     Ok(Installation { last_epoch, last_height, accepted_losses })
 }
 
-/// Rule D9. A quorum voted for any later admission, so one of `f` + 1 intact records would show it.
+/// Rules D9 and D10. A quorum voted for any later admission, so one of `f` + 1 intact records would show it.
 fn check_validators_are_known(restart: &Restart, intact_count: usize) -> Result<(), Refusal> {
     let validator_count = restart.membership.descriptor.iterate_validators().count();
     let required_count = validator_count - compute_quorum(validator_count) + 1;
-    (intact_count >= required_count || restart.proposal.find_declared_validators().is_some())
-        .then_some(())
-        .ok_or(Refusal::UndeclaredValidators { intact_count, required_count })
+    let proposal = &restart.proposal;
+    let repairs_time = matches!(proposal.actions[0], Action::Restart { time_repair: Some(_), .. });
+    if intact_count >= required_count {
+        Ok(())
+    } else if proposal.find_declared_validators().is_none() {
+        Err(Refusal::UndeclaredValidators { intact_count, required_count })
+    } else if repairs_time && proposal.find_retired_accounts().is_none() {
+        Err(Refusal::UnprovenHeights { intact_count, required_count })
+    } else {
+        Ok(())
+    }
 }

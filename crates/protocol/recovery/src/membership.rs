@@ -148,6 +148,7 @@ fn is_undone(action: &Action, record: &MemberRecord, known: &MemberRecord) -> bo
         | Action::Restart { .. }
         | Action::BindSignatures { .. }
         | Action::CertifyHeights { .. }
+        | Action::DiscardHeights { .. }
         | Action::KeepMembership { .. } => false,
     }
 }
@@ -236,10 +237,12 @@ fn count_changes(seals: &[CertifiedSeal]) -> usize {
     seals.iter().map(|link| count_own_changes(link) + count_changes(&list_kept_seals(link))).sum()
 }
 
-/// The number of actions that change a member's record.
+/// The number of actions that change a member's record, or end a grant.
 fn count_own_changes(link: &CertifiedSeal) -> usize {
-    let is_member_change =
-        |action: &&Action| action.get_member().is_some() && !matches!(action, Action::SetQuota(_));
+    let is_member_change = |action: &&Action| {
+        action.get_member().is_some() && !matches!(action, Action::SetQuota(_))
+            || matches!(action, Action::EndGrant { .. })
+    };
     link.seal.iterate_actions().filter(is_member_change).count()
 }
 

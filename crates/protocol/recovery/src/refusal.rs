@@ -1,6 +1,7 @@
 use itertools::Itertools;
 use silverbrook_types::{
-    ChangeError, Digest, Ed25519PublicKey, Height, MemberIndex, SealError, ValidatorIndex,
+    AccountId, ChangeError, Digest, Ed25519PublicKey, Height, MemberIndex, SealError,
+    ValidatorIndex,
 };
 
 use crate::{KnownChain, Losses};
@@ -42,9 +43,26 @@ pub enum Refusal {
     #[error(
         "the restart is after height {height}, but {losses}. Propose it from a validator or a restored \
          backup that has those heights, or after `history import --prove-later-heights` of their \
-         archives. If none has them, `--discard-through {last_height}` gives up every transfer in them"
+         archives. If none has them, `--discard-through {last_height}` gives up every transfer, account and \
+         lock in them"
     )]
     LostHeights { height: Height, last_height: Height, losses: Losses },
+    #[error(
+        "the proposal assumes that the restart loses no saved height, but {0}. Propose it from a \
+         validator that has those heights, or else again with `--retire-accounts 1000`"
+    )]
+    UndeclaredLoss(Losses),
+    #[error(
+        "the proposal assumes that the restart loses no saved height, but that needs {required_count} \
+         approvals from validators with intact voting records, and there are {intact_count}. Collect \
+         more, or propose again with `--retire-accounts 1000`"
+    )]
+    UnprovenHeights { intact_count: usize, required_count: usize },
+    #[error(
+        "the profile has verified account {account}, whose number the restart would give to a new \
+         account; propose it again with `--retire-accounts {count}` or more"
+    )]
+    ReusedAccount { account: AccountId, count: u32 },
     #[error(
         "the restart would undo a change of keys or members that is in {}",
         .0.iter().map(|chain| &chain.source).dedup().join(", and in ")

@@ -156,7 +156,7 @@ fn list_grant_values() -> Seeds {
         let mut id = GrantId([0; 16]);
         id.0[1] = owner;
         let (account, grantee) = (AccountId(owner.into()), MemberIndex(2));
-        Grant { id, terms: GrantTerms { account, grantee, expiry_ms: 1, is_locked: owner == 0 } }
+        Grant::new(id, GrantTerms { account, grantee, expiry_ms: 1, is_locked: owner == 0 })
     });
     let table = GrantTable::from_grants(&grants).unwrap();
     let condition = GrantCondition::Keys([grants[0].get_key()].into());
@@ -172,8 +172,11 @@ fn list_grant_values() -> Seeds {
         (1, Verdict::Denied(Denial::NoGrant)),
         (2, Verdict::Ended(grants[0])),
     ];
-    batch
-        .set_grant_decisions(Some(GrantDecisions { suspended_owners: vec![key.member], verdicts }));
+    batch.set_grant_decisions(Some(GrantDecisions {
+        restart: None,
+        suspended_owners: vec![key.member],
+        verdicts,
+    }));
     let [_, compact_batch] = list_compact_encodings(&batch, &[RowOutcome::Invalid; 3]);
     let proof = table.prove_grants(&filter).1;
     vec![encode(&table), encode(&filter), encode(&proof), encode(&batch.requests[0]), compact_batch]

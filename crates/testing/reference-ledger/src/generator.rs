@@ -31,7 +31,7 @@ impl GrantGenerator {
             expiry_ms: 0,
             is_locked: false,
         };
-        let recent = [Grant { id: GrantId([u8::MAX; 16]), terms }].into();
+        let recent = [Grant::new(GrantId([u8::MAX; 16]), terms)].into();
         Self { owned_accounts, account_count, max_lifetime_ms, recent }
     }
 
@@ -69,7 +69,7 @@ impl GrantGenerator {
             if let Operation::CreateGrant { terms, .. } = *operation {
                 let digest = request.get_signing_digest(genesis_root);
                 let id = GrantId::compute(request.key.member, digest, offset);
-                self.recent.push_front(Grant { id, terms });
+                self.recent.push_front(Grant::new(id, terms));
             }
         }
         self.recent.truncate(RECENT_GRANTS_PER_MEMBER * self.owned_accounts.len());
@@ -85,7 +85,7 @@ impl GrantGenerator {
     }
 
     fn draw_debit(&self, rng: &mut impl RngExt, signer: MemberIndex, linked: bool) -> Operation {
-        let Grant { id, terms } = self.draw_grant(rng, signer);
+        let Grant { id, terms, .. } = self.draw_grant(rng, signer);
         let (from, grant_id) = match rng.random_range(0..8) {
             0..3 => (self.draw_account(rng, signer), None),
             3 => (self.draw_account(rng, signer), Some(id)),

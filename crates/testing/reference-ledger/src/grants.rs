@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 
 use silverbrook_types::{
-    AccountId, Action, Denial, GenesisRoot, Grant, GrantId, GrantTerms, MemberIndex, Operation,
-    Outcome, Request, Seal, Transfer,
+    AccountId, Action, Denial, GenesisRoot, Grant, GrantId, GrantTerms, LockState, MemberIndex,
+    Operation, Outcome, Request, Seal, Transfer,
 };
 
 use crate::ReferenceLedger;
@@ -18,12 +18,14 @@ pub struct LedgerWithGrants {
     pub ledger: ReferenceLedger,
     /// By owner and account.
     pub grants: BTreeMap<(MemberIndex, AccountId), Grant>,
+    /// 2 or 3.
+    pub rules_version: u16,
     timestamp_ms: u64,
 }
 
 impl LedgerWithGrants {
     pub fn new(ledger: ReferenceLedger) -> Self {
-        Self { ledger, grants: BTreeMap::new(), timestamp_ms: 0 }
+        Self { ledger, grants: BTreeMap::new(), rules_version: 3, timestamp_ms: 0 }
     }
 
     /// Call it before the requests of each batch.
@@ -37,6 +39,13 @@ impl LedgerWithGrants {
                 self.grants.retain(|key, grant| key.0 != member || grant.terms.is_locked);
             } else if let Action::EndGrant { grant_id } = *action {
                 self.grants.retain(|_, grant| grant.id != grant_id);
+            }
+            if let Action::RevokeTransferKey { member } = *action {
+                for (key, grant) in &mut self.grants {
+                    if key.0 == member && grant.lock_state == LockState::Proved {
+                        grant.lock_state = LockState::Revoked;
+                    }
+                }
             }
         }
     }
@@ -67,6 +76,14 @@ impl LedgerWithGrants {
                     Operation::CreateGrant { terms, .. } => {
                         self.create_grant(signer, compute_id(), terms)
                     }
+                    Operation::RenewGrant { grant_id, terms, .. } => {
+                        match self.find_grant(grant_id) {
+                            Some((key, _)) if key == (signer, terms.account) => {
+                                self.create_grant(signer, grant_id, terms)
+                            }
+                            _ => Outcome::Denied(Denial::NoGrant),
+                        }
+                    }
                     Operation::EndGrant(grant_id) => self.end_grant(signer, grant_id),
                 };
                 if group.len() > 1 && outcome != Outcome::Applied {
@@ -90,7 +107,18 @@ impl LedgerWithGrants {
         if is_valid && grant.is_some_and(|grant| grant.terms.is_locked) {
             return Outcome::Denied(Denial::AccountLocked);
         }
-        self.ledger.execute_transfer(signer, transfer).into()
+        self.execute_transfer(signer, transfer)
+    }
+
+    fn execute_transfer(&mut self, payer: MemberIndex, transfer: Transfer) -> Outcome {
+        let is_valid = transfer.amount.0 > 0 && transfer.from != transfer.to;
+        let is_revoked = |grant: &Grant| {
+            grant.terms.account == transfer.to && grant.lock_state == LockState::Revoked
+        };
+        if is_valid && self.grants.values().any(is_revoked) {
+            return Outcome::Denied(Denial::DepositsSuspended);
+        }
+        self.ledger.execute_transfer(payer, transfer).into()
     }
 
     fn debit_under_grant(
@@ -103,7 +131,7 @@ impl LedgerWithGrants {
             Some(((owner, account), terms))
                 if account == transfer.from && terms.grantee == signer =>
             {
-                self.ledger.execute_transfer(owner, transfer).into()
+                self.execute_transfer(owner, transfer)
             }
             _ => Outcome::Denied(Denial::NoGrant),
         }
@@ -126,8 +154,20 @@ impl LedgerWithGrants {
             return Outcome::Denied(Denial::GrantLimitExceeded);
         }
         let id = current.map_or(new_id, |grant| grant.id);
-        self.grants.insert((owner, terms.account), Grant { id, terms });
-        Outcome::Granted(id)
+        let mut grant = Grant::new(id, terms);
+        let outcome = match self.ledger.accounts.get(terms.account.0 as usize) {
+            _ if self.rules_version < 3 => Outcome::Granted(id),
+            None => Outcome::UnknownAccount,
+            Some(account) if account.owner != owner => Outcome::NotOwner,
+            Some(_) => {
+                if terms.is_locked {
+                    grant.lock_state = LockState::Proved;
+                }
+                Outcome::Granted(id)
+            }
+        };
+        self.grants.insert((owner, terms.account), grant);
+        outcome
     }
 
     fn end_grant(&mut self, signer: MemberIndex, id: GrantId) -> Outcome {

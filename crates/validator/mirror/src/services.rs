@@ -245,5 +245,7 @@ fn start_threads(
         aggregated_height: handles.aggregated_height.clone(),
     };
     let api = Arc::new(ReadApi::new(read_handles, ReadLimits::default())?);
-    Ok(Router::from(server::build_read_routes()).with_state(api))
+    let check_timeline =
+        axum::middleware::from_fn_with_state(epochs.clone(), read_api::check_timeline);
+    Ok(Router::from(server::build_read_routes()).route_layer(check_timeline).with_state(api))
 }

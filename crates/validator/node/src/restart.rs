@@ -97,25 +97,26 @@ impl BaseState {
 
 impl UnfinalizedHeights {
     /// Proves what `stored` has ordered after its last finalized height. Fails unless the accounts of
-    /// that height can be rebuilt.
+    /// that height can be rebuilt. Also returns the state after the last of those heights.
     pub fn prove_stored(
         config: &NodeConfig,
         epochs: &EpochHistory,
         stored: &StoredLedger,
-    ) -> Result<Option<Self>, NodeError> {
-        let (state, base) = rebuild_state(config, epochs, stored)?;
+    ) -> Result<(Option<Self>, State), NodeError> {
+        let (mut state, base) = rebuild_state(config, epochs, stored)?;
         let latest = epochs.get_latest();
         let Some(branch) = stored.voting.find_branch(latest.epoch(), base.get_batch_ref()) else {
-            return Ok(None);
+            return Ok((None, state));
         };
-        Self::prove_branch(epochs, stored, state, branch).map(|proved| Some(proved.0))
+        let (heights, _) = Self::prove_branch(epochs, stored, &mut state, branch)?;
+        Ok((Some(heights), state))
     }
 
     /// `state` is that of the last finalized height of `stored`. Also returns the derived batches.
     fn prove_branch(
         epochs: &EpochHistory,
         stored: &StoredLedger,
-        mut state: State,
+        state: &mut State,
         branch: OrderedBranch,
     ) -> Result<(Self, Vec<FinalizedBatch>), NodeError> {
         let base = stored.get_last_certificate(epochs).statement;
@@ -124,17 +125,13 @@ impl UnfinalizedHeights {
         if heights.branch.batches.is_empty() {
             return Ok((heights, Vec::new()));
         }
-        heights.base_state = Some(BaseState::new(stored, &state, base)?);
+        heights.base_state = Some(BaseState::new(stored, state, base)?);
         let circuits = select_circuits(epochs)?;
         for entry in &heights.branch.batches {
             let &ChainBatch { id: batch_id, height, batch_digest, .. } = &**entry;
-            let (witness, _) = execute_batch(
-                &mut state,
-                epochs.genesis_root(),
-                height,
-                entry.batch.collect_input(),
-            )
-            .map_err(|error| NodeError::Proving { height, reason: error.to_string() })?;
+            let (witness, _) =
+                execute_batch(state, epochs.genesis_root(), height, entry.batch.collect_input())
+                    .map_err(|error| NodeError::Proving { height, reason: error.to_string() })?;
             let stark = circuits.get_latest_circuit().prove_batch(&witness);
             let (transition, outcomes) = (witness.transition, witness.outcomes.clone());
             let proof = BatchProof { batch_id, batch_digest, transition, outcomes, stark };
@@ -204,7 +201,7 @@ impl UnfinalizedHeights {
                 appended.transpose().map_err(describe_defect)?.unzip();
             history = history_entry.map(Arc::new);
             let outcomes = proof.signed().value.outcomes.clone();
-            grants = grants.apply_batch(entry.timestamp_ms, &entry.batch);
+            grants = grants.apply_executed_batch(entry.timestamp_ms, &entry.batch, &outcomes);
             let proved = proof.create_proved_batch(latest.epoch(), entry, history_root, &grants);
             let next = parent
                 .derive_next(HeaderVersion::V2, proved, &mut owners)
@@ -246,9 +243,9 @@ pub(crate) fn prove_next_seal(
             batch,
         ))],
     };
-    let (state, _) = rebuild_state(config, &epochs, &stored)?;
+    let (mut state, _) = rebuild_state(config, &epochs, &stored)?;
     let (mut heights, mut batches) =
-        UnfinalizedHeights::prove_branch(&epochs, &stored, state, branch)?;
+        UnfinalizedHeights::prove_branch(&epochs, &stored, &mut state, branch)?;
     let proved = batches.pop().filter(|batch| *batch.header() == header).zip(heights.proofs.pop());
     Ok(proved.map(|(batch, proof)| Record::Finalized {
         batch: Arc::new(FinalizedBatch { certificate, ..batch }),

@@ -15,8 +15,8 @@ use silverbrook_api::{
 use silverbrook_audit::Bundle;
 use silverbrook_storage::{self as storage, BalanceAnchor};
 use silverbrook_types::{
-    AccountId, FinalityCertificate, FinalityHeader, Height, MemberIndex, Operation, Outcome,
-    Reference, RequestId, RequestKey,
+    AccountId, FinalityCertificate, FinalityHeader, Height, MemberIndex, Outcome, Reference,
+    RequestId, RequestKey,
 };
 
 use crate::accounts::read_account;
@@ -50,10 +50,7 @@ pub(crate) async fn get_request(
             transfer: operation.get_debit().map(|&it| TransferFields::new(it, &reference)),
             opened_account: if let Outcome::Opened(id) = outcome { Some(id) } else { None },
             grant_id: operation.get_grant_id().or(outcome.get_grant_id()),
-            terms: match *operation {
-                Operation::CreateGrant { terms, .. } => Some(TermFields::new(terms, &reference)),
-                _ => None,
-            },
+            terms: TermFields::new(operation, &reference),
         }
     });
     let (height, timestamp_ms) = (finalized.header().height, finalized.header().timestamp_ms);
@@ -76,9 +73,12 @@ pub(crate) async fn get_statement(
     version: Version,
 ) -> Result<Response, Problem> {
     let (epochs, encoder) = (api.handles.epochs.clone(), api.clone());
+    // A slow download must not keep the store open after a mirror has stopped its services.
+    let api = Arc::downgrade(&api);
     let read_page = move |query| {
-        let api = api.clone();
+        let api = api.upgrade();
         async move {
+            let api = api.ok_or_else(|| ApiError::new_not_ready().0)?;
             let read = |pruned_end| read_statement_page(api.clone(), account, query, pruned_end);
             read_kept_history(|| api.handles.storage.find_pruned_end(), read)
                 .await
@@ -246,8 +246,15 @@ async fn read_feed_page(
             reference: query.reference,
             limit: query.limit.unwrap_or(DEFAULT_PAGE_ENTRIES),
         })?;
-        let entries = (page.entries.iter())
-            .map(|entry| FeedEntry::new(member, entry.height, entry.timestamp_ms, &entry.transfer));
+        let entries = (page.entries.iter()).map(|entry| {
+            FeedEntry::new(
+                member,
+                entry.height,
+                entry.timestamp_ms,
+                &entry.transfer,
+                &handles.epochs,
+            )
+        });
         let (next_cursor, is_caught_up) =
             (page.next.on_timeline(timeline), page.next.height > height);
         Ok(FeedPage {

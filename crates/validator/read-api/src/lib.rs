@@ -19,6 +19,7 @@ mod limits;
 mod receipts;
 mod requests;
 mod response;
+mod timeline;
 
 use std::sync::Arc;
 
@@ -38,6 +39,7 @@ use self::limits::Limits;
 pub use self::limits::{Capacity, ReadLimits, compute_deadline, run_as_caller};
 pub use self::receipts::{Receipts, Waiter};
 pub use self::response::{ApiError, Binary, Borsh, decode_body};
+pub use self::timeline::check_timeline;
 
 /// The default of `max_account_exports` leaves threads for other reads.
 const MIN_BULK_THREADS: usize = 4;
@@ -97,7 +99,7 @@ impl ReadApi {
     }
 }
 
-/// Serve them under the middleware [`run_as_caller`].
+/// Serve them under the middlewares [`run_as_caller`] and [`check_timeline`].
 pub fn build_routes() -> OpenApiRouter<Arc<ReadApi>> {
     OpenApiRouter::new()
         .routes(routes!(requests::get_receipt))

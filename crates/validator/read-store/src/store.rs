@@ -268,8 +268,7 @@ impl CertifiedState {
                 tracing::warn!(%error, "cannot keep the replaced quotas for reads of past balances");
             }
             apply_finalized_batch(&mut state, &finalized)?;
-            self.grants =
-                self.grants.apply_batch(finalized.header().timestamp_ms, &finalized.batch);
+            self.grants = self.grants.apply_finalized_batch(&finalized);
             self.certificate = finalized.certificate.clone();
             self.operations_since_snapshot += finalized.outcomes.len() as u64;
         }

@@ -116,7 +116,7 @@ fn read_recent_history(
     state.grants = snapshot.map(|snapshot| snapshot.grants.clone()).unwrap_or_default();
     for height in grant_heights.into_iter().rev() {
         let finalized = history.read_batch(height)?;
-        state.grants = state.grants.apply_batch(finalized.header().timestamp_ms, &finalized.batch);
+        state.grants = state.grants.apply_finalized_batch(&finalized);
     }
     state.finalized.iter().try_for_each(|last| state.grants.check_root(&last.statement))?;
     Ok(state)

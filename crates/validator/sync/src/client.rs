@@ -152,7 +152,7 @@ impl Client<'_> {
                 return Ok(());
             }
             check_link(&std::mem::replace(&mut last, *header), header)?;
-            *grants = grants.apply_batch(header.timestamp_ms, &finalized.batch);
+            *grants = grants.apply_finalized_batch(finalized);
             apply_finalized_batch(&mut state, finalized).map_err(describe_error)
         })?;
         if last != *target {

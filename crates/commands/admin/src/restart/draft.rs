@@ -22,10 +22,13 @@ use silverbrook_types::{
 };
 
 use super::convert_refusal;
-use super::proof::{RestartProof, VerifiedProof};
+use super::proof::{AccountCountProof, RestartProof, VerifiedProof};
 use super::validator::MemberMedia;
 use crate::change_file::{ChangeFile, ValidityArguments, write_output};
 use crate::seal_files::read_chains;
+
+/// The next member that opens an account first opens the retired ones, which count against its quota.
+const MAX_DEFAULT_RETIRED_ACCOUNTS: u64 = 1_000;
 
 #[derive(clap::Args)]
 pub(crate) struct DraftArguments {
@@ -41,8 +44,11 @@ pub(crate) struct DraftArguments {
     /// Leave out the heights that are ordered but have no certificate, although they may be saved
     #[arg(long, requires = "restart_from")]
     finalized_only: bool,
+    /// Assume that saved heights are lost, and retire this many account numbers, which they may have used [default: a tenth of the remaining quotas, and at most 1,000]
+    #[arg(long, value_name = "COUNT", requires = "restart_from")]
+    retire_accounts: Option<u32>,
     /// The proposed restart to which --replace-key adds validator keys
-    #[arg(long, value_name = "FILE", requires_all = ["restart_from", "replace_key"], conflicts_with_all = ["validators", "key_changes", "finalized_only", "valid_hours"])]
+    #[arg(long, value_name = "FILE", requires_all = ["restart_from", "replace_key"], conflicts_with_all = ["validators", "key_changes", "finalized_only", "retire_accounts", "valid_hours"])]
     draft: Option<PathBuf>,
     /// With the restart, install this key from `rotate-key --key validator --by-quorum --draft FILE`
     #[arg(long, value_name = "FILE", requires = "draft")]
@@ -105,8 +111,14 @@ impl DraftArguments {
         // A peer may have shown seals that the history has not reached.
         let epoch = known_epochs.get_epoch_at(certificate.statement.height.next()).epoch();
         let epochs = known_epochs.copy_through(epoch);
-        let unfinalized = UnfinalizedHeights::prove_stored(&config, &epochs, &stored)?;
-        let proof = RestartProof { seals: epochs.list_all_seals(), certificate, unfinalized };
+        let (unfinalized, state) = UnfinalizedHeights::prove_stored(&config, &epochs, &stored)?;
+        let account_count = Some(AccountCountProof::new(&state));
+        let proof = RestartProof {
+            seals: epochs.list_all_seals(),
+            certificate,
+            unfinalized,
+            account_count,
+        };
         let (VerifiedProof { proof, .. }, history) = VerifiedProof::new(proof, &epochs)?;
         let validators = self.validators.iter().cloned().flatten().sorted().dedup();
         let validators =
@@ -117,7 +129,15 @@ impl DraftArguments {
                  theirs, `change apply` will refuse this restart: propose it with --validators"
             );
         }
+        let quota_sum: u64 = state.quotas().iter().copied().map(u64::from).sum();
+        let default_margin = (quota_sum / 10).min(MAX_DEFAULT_RETIRED_ACCOUNTS) as u32;
         let request = DraftRequest {
+            may_discard_heights: self.finalized_only
+                || self.retire_accounts.is_some()
+                || !stored.has_complete_record,
+            account_count: state.account_count(),
+            retired_margin: self.retire_accounts.unwrap_or(default_margin),
+            known_account_count: media.read_account_count(),
             validators,
             validity_ms: validity.get_duration_ms(),
             unix_ms: get_unix_time_ms(),

@@ -9,7 +9,8 @@ use std::path::{Path, PathBuf};
 
 use silverbrook_ceremony::first_start::RecoveryMarker;
 use silverbrook_cli_support::error::{InputContext, InputError, ensure_input};
-use silverbrook_cli_support::session::Session;
+use silverbrook_cli_support::session::{LedgerArguments, Session};
+use silverbrook_cli_support::state_directory::list_state_paths;
 use silverbrook_client::get_unix_time_ms;
 use silverbrook_node::{load_validator_keys, prepare_voting, read_identity_keys};
 use silverbrook_recovery::{
@@ -29,6 +30,9 @@ use crate::change_file::ChangeFile;
 use crate::seal_files::write_chains;
 use crate::submission::AppliedChange;
 
+/// That of `deploy/silverbrook-gateway.service`.
+const SERVICE_STATE_HOME: &str = "/var/lib/silverbrook-gateway";
+
 #[derive(clap::Args)]
 pub(crate) struct RestartArguments {
     /// For a restart: the node.toml of the member's stopped validator, which after an approval votes no more before a restart
@@ -40,6 +44,9 @@ pub(crate) struct RestartArguments {
     /// For a restart from a replaced branch: accept that it undoes the removals and key changes of these members, such as 1,3
     #[arg(long, value_name = "LIST", value_delimiter = ',', requires = "config")]
     undo_changes_of: Vec<MemberIndex>,
+    /// For a restart: the XDG_STATE_HOME of a gateway whose profile is read-only, or a copy of it. May be repeated [default: /var/lib/silverbrook-gateway, if it exists]
+    #[arg(long, value_name = "DIR", requires = "config")]
+    gateway_state: Vec<PathBuf>,
 }
 
 /// One member's step of a restart.
@@ -51,6 +58,25 @@ pub(crate) struct RestartStep<'a> {
 }
 
 impl RestartArguments {
+    /// The directories in which the member's gateways keep what they have verified.
+    pub fn list_gateway_paths(&self, ledger: &LedgerArguments) -> Result<Vec<PathBuf>, InputError> {
+        ensure_input!(
+            self.gateway_state.is_empty() || ledger.profile.is_some() || ledger.cluster.is_some(),
+            "--gateway-state needs --profile"
+        );
+        let service = Some(PathBuf::from(SERVICE_STATE_HOME))
+            .filter(|path| self.config.is_some() && self.gateway_state.is_empty() && path.exists());
+        let mut paths = Vec::new();
+        for directory in self.gateway_state.iter().chain(&service) {
+            let context = format!(
+                "cannot read {}; give a readable copy with --gateway-state",
+                directory.display()
+            );
+            paths.extend(list_state_paths(directory).with_input_context(context)?);
+        }
+        Ok(paths)
+    }
+
     /// Returns `None` unless `change` is a restart, which alone needs `--config`.
     pub fn select_step<'a>(
         &'a self,
@@ -58,7 +84,7 @@ impl RestartArguments {
         change_path: &'a Path,
         profile: Option<&'a Session>,
     ) -> Result<Option<RestartStep<'a>>, InputError> {
-        let Self { config, discard_through, undo_changes_of } = self;
+        let Self { config, discard_through, undo_changes_of, .. } = self;
         ensure_input!(
             change.proposal.find_restart().is_some() == config.is_some(),
             "give --config with the validator's node.toml for a restart, and for no other change"
@@ -86,6 +112,7 @@ impl RestartStep<'_> {
         let media = MemberMedia { key_path: Some(key_path), ..self.media };
         let (config, epochs) = media.load_config()?;
         let (proof, restart) = VerifiedProof::from_change(change, &epochs)?;
+        media.check_profile_state()?;
         let mut approval = approver.sign_change(change);
         let signer = approval.verify(change, &restart.membership.descriptor);
         if signer.is_err() {
@@ -122,6 +149,7 @@ impl RestartStep<'_> {
             may_have_lost_approval: !is_first_approval
                 && RecoveryMarker::new(&config.key_file).exists(),
             identity_keys,
+            known_account_count: media.read_account_count(),
             unix_ms: get_unix_time_ms(),
         };
         let ApprovalDecision {

@@ -1,13 +1,15 @@
 //! The `restart_proof` of a change file: the history that a restart keeps.
 
+use std::io;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use silverbrook_cli_support::error::{InputContext, InputError};
+use silverbrook_cli_support::error::{InputContext, InputError, ensure_input};
 use silverbrook_node::{UnfinalizedHeights, create_unsigned_certificate};
 use silverbrook_recovery::{KeptHistory, Refusal, Restart};
+use silverbrook_state::{AccountProof, State};
 use silverbrook_types::{
-    ApprovedChange, BlsSignature, Certificate, CertifiedSeal, Epoch, EpochHistory,
+    AccountId, ApprovedChange, BlsSignature, Certificate, CertifiedSeal, Epoch, EpochHistory,
     FinalityCertificate, FinalityHeader, FinalizedBatch, Record, Seal, Signable, ValidatorIndex,
     ValidatorKeys, ValidatorSigner,
 };
@@ -23,6 +25,37 @@ pub(super) struct RestartProof {
     /// Of the proposer's last finalized height.
     pub certificate: FinalityCertificate,
     pub unfinalized: Option<UnfinalizedHeights>,
+    /// Absent from the proposals of earlier releases.
+    #[borsh(deserialize_with = "read_count_proof")]
+    pub account_count: Option<AccountCountProof>,
+}
+
+/// Proofs of the last account and of the next one, at the restart's height.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(super) struct AccountCountProof([AccountProof; 2]);
+
+impl AccountCountProof {
+    pub fn new(state: &State) -> Self {
+        Self(Self::list_ids(state.account_count()).map(|id| state.prove_account(id)))
+    }
+
+    fn is_proof_of(&self, count: u32, header: &FinalityHeader) -> bool {
+        let ids = Self::list_ids(count);
+        let exists = |index: usize| {
+            Some(self.0[index].verify(header.state_root, ids[index]).ok()?.is_some())
+        };
+        [exists(0), exists(1)] == [Some(count > 0), Some(false)]
+    }
+
+    fn list_ids(count: u32) -> [AccountId; 2] {
+        [count.saturating_sub(1), count].map(AccountId)
+    }
+}
+
+fn read_count_proof(reader: &mut impl io::Read) -> io::Result<Option<AccountCountProof>> {
+    let mut bytes = Vec::new();
+    reader.read_to_end(&mut bytes)?;
+    if bytes.is_empty() { Ok(None) } else { borsh::from_slice(&bytes) }
 }
 
 pub(super) struct VerifiedProof {
@@ -71,6 +104,16 @@ impl VerifiedProof {
         }
         let proof = borsh::from_slice(&change.restart_proof).with_input_context("restart_proof")?;
         let (proof, history) = Self::new(proof, ledger)?;
+        if let Some(range) = change.proposal.find_retired_accounts() {
+            let (count_proof, header) =
+                (proof.proof.account_count.as_ref(), history.get_last_header());
+            ensure_input!(
+                count_proof.is_some_and(|it| it.is_proof_of(range.start.0, &header)),
+                "restart_proof does not show that the ledger has {} accounts at height {}",
+                range.start,
+                header.height
+            );
+        }
         Ok((proof, Restart::new(history, change.proposal.clone()).map_err(convert_refusal)?))
     }
 

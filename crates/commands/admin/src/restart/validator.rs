@@ -48,9 +48,9 @@ impl MemberMedia<'_> {
         ledger: &EpochHistory,
     ) -> Result<Vec<KnownChain>, InputError> {
         let paths = [self.config_path, &config.key_file].into_iter().chain(self.key_path);
-        let directories = paths
-            .map(get_parent)
-            .chain(self.profile.map(|session| session.state_directory.clone()));
+        let directories = paths.map(get_parent).chain(
+            self.profile.into_iter().flat_map(|session| session.state_directory.list_paths()),
+        );
         ensure_input!(
             self.profile.is_none_or(
                 |session| session.client.epochs().genesis_root() == ledger.genesis_root()
@@ -72,6 +72,29 @@ impl MemberMedia<'_> {
             );
         }
         Ok(chains)
+    }
+
+    /// Fails if the profile's commands or gateway may keep their verified height where this user does not
+    /// look. The profile that `init` writes beside the configuration is often unused.
+    pub fn check_profile_state(&self) -> Result<(), InputError> {
+        let Some(session) = self.profile.filter(|session| !session.has_stored_height()) else {
+            return Ok(());
+        };
+        let directory = &session.state_directory.profile_directory;
+        let config_path = self.config_path.canonicalize().unwrap_or_default();
+        ensure_input!(
+            directory.canonicalize().is_ok_and(|path| config_path.starts_with(path)),
+            "{} shows no verified height, so it is unknown which saved heights the restart would lose. If a \
+             gateway has used this profile, give its XDG_STATE_HOME, or a copy of it, with --gateway-state. \
+             Otherwise give a profile that has paid, or the one beside {}",
+            directory.display(),
+            self.config_path.display()
+        );
+        Ok(())
+    }
+
+    pub fn read_account_count(&self) -> u32 {
+        self.profile.map_or(0, |session| session.client.get_known_account_count())
     }
 
     pub fn open_approval_log(

@@ -168,8 +168,9 @@ impl Arguments {
                     && !transfer.is_placeholder()
                     && self.reference.iter().all(|expected| *expected == transfer.get_reference())
             });
-            let entries =
-                transfers.iter().map(|it| FeedEntry::new(member, height, timestamp_ms, it));
+            let entries = transfers.iter().map(|it| {
+                FeedEntry::new(member, height, timestamp_ms, it, session.client.epochs())
+            });
             let entries = Vec::from_iter(entries.filter(|entry| filter.accepts_entry(entry)));
             has_match |= !entries.is_empty();
             print_entries(entries, timeline)

@@ -2,14 +2,14 @@
 
 use std::time::Duration;
 
-use anyhow::Context;
+use anyhow::{Context, bail};
 use serde_json::json;
 use silverbrook_api::{GrantCursor, GrantFields, GrantRecord, GrantRole};
 use silverbrook_client::{ClientError, RequestSigner, Rfc3339Time};
 use silverbrook_types::limits::{MAX_MEMBER_GRANTS, MAX_PAGE_ENTRIES};
 use silverbrook_types::{
-    AccountId, Call, Denial, GrantId, GrantTerms, Height, MemberIndex, Operation, Outcome,
-    Reference,
+    AccountId, Call, Denial, GrantId, GrantKey, GrantTerms, Height, MemberIndex, Operation,
+    Outcome, Reference,
 };
 
 use super::transfer::SubmissionArguments;
@@ -106,7 +106,7 @@ impl Arguments {
                 let (session, SubmissionArguments { member, timeout, .. }) =
                     (terms.ledger.open_session()?, &terms.submission);
                 let signer = session.load_debit_signer(*member, account, *timeout).await?;
-                terms.submit_grant(&session, &signer, account, grantee).await
+                terms.submit_grant(&session, &signer, account, grantee, None).await
             }
             Self::Renew { grant_id, mut terms } => {
                 let (session, SubmissionArguments { member, timeout, .. }) =
@@ -116,7 +116,7 @@ impl Arguments {
                 let member = member.or(terms.ledger.cluster.as_ref().map(|_| owner));
                 let signer = session.wait_for_signer(member, *timeout)?;
                 terms.lock |= is_locked;
-                terms.submit_grant(&session, &signer, account, grantee).await
+                terms.submit_grant(&session, &signer, account, grantee, Some(grant_id)).await
             }
             Self::End { ledger, grant_id, submission } => {
                 let session = ledger.open_session()?;
@@ -163,21 +163,54 @@ impl TermArguments {
         signer: &RequestSigner,
         account: AccountId,
         grantee: MemberIndex,
+        renewed_id: Option<GrantId>,
     ) -> anyhow::Result<()> {
         session.refresh_epochs();
         let expiry_ms = session.client.convert_grant_expiry(self.expires_at);
         let terms = GrantTerms { account, grantee, expiry_ms, is_locked: self.lock };
+        let rules_version = session.client.epochs().get_latest().descriptor.rules_version;
+        let renewal =
+            (renewed_id.map(|grant_id| Operation::RenewGrant { grant_id, terms, reference: 0 }))
+                .filter(|renewal| renewal.get_rules_version() <= rules_version);
         let mut call = Call::default();
-        call.push_operation(Operation::CreateGrant { terms, reference: 0 }, self.reference.clone());
+        call.push_operation(
+            renewal.unwrap_or(Operation::CreateGrant { terms, reference: 0 }),
+            self.reference.clone(),
+        );
         signer.check_rules(&call).with_input_context("cannot sign")?;
         match session
             .client
             .check_grant_parties(signer.member(), terms, self.submission.timeout)
             .await
         {
-            Err(ClientError::Refused(problem)) => Err(InputError(problem.detail).into()),
-            Err(error) => Err(error.into()),
-            Ok(()) => self.submission.submit_call(session, signer, call).await,
+            Err(ClientError::Refused(problem)) => bail!(InputError(problem.detail)),
+            result => result?,
+        }
+        self.submission.submit_call(session, signer, call).await?;
+        match renewed_id.filter(|_| renewal.is_none()) {
+            Some(grant_id) => self.check_same_grant(session, grant_id, account).await,
+            None => Ok(()),
+        }
+    }
+
+    /// Rules version 2 has no renewal, so the command creates a grant if the old one has ended meanwhile.
+    async fn check_same_grant(
+        &self,
+        session: &Session,
+        grant_id: GrantId,
+        account: AccountId,
+    ) -> anyhow::Result<()> {
+        let (owner, timeout) = (grant_id.get_owner(), self.submission.timeout);
+        let cursor = GrantCursor(GrantKey { owner, account });
+        let page =
+            session.client.list_grants((owner, GrantRole::Owner), cursor, 1, Height(0), timeout);
+        match page.await?.grants.first().map(|record| record.grant) {
+            Some(grant) if grant.account == account && grant.grant_id != grant_id => bail!(
+                "grant {grant_id} ended before the renewal, which created the new grant {}; end it, or ask \
+                 its grantee to end it if it is a lock. Rules version 3 prevents this",
+                grant.grant_id
+            ),
+            _ => Ok(()),
         }
     }
 }
@@ -192,10 +225,17 @@ pub async fn read_grant(
     record.with_context(|| format!("grant {grant_id} is unknown, ended or expired"))
 }
 
-/// `None` unless the grant rules denied the creation or end of a grant.
+/// `None` unless the ledger rejected the creation, renewal or end of a grant.
 pub fn explain_denial(outcome: Outcome) -> Option<String> {
-    let Outcome::Denied(denial) = outcome else { return None };
+    let denial = match outcome {
+        Outcome::Denied(denial) => denial,
+        Outcome::NotOwner | Outcome::UnknownAccount => {
+            return Some("the signer does not own the account".to_owned());
+        }
+        _ => return None,
+    };
     Some(match denial {
+        Denial::RetiredAccount | Denial::DepositsSuspended => return None,
         Denial::NoGrant => "the member has no live grant with this id".to_owned(),
         Denial::AccountLocked => "only its grantee can end a locked grant".to_owned(),
         Denial::GrantExists => {

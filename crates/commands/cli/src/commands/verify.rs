@@ -10,7 +10,7 @@ use silverbrook_client::{ProofFile, VerifiedCall, VerifiedClaim, VerifiedReceipt
 use silverbrook_runs::explain_rejection;
 
 use silverbrook_types::{
-    Call, FinalityHeader, GenesisRoot, Height, Operation, Outcome, Reference, RequestKey, StateRoot,
+    Call, FinalityHeader, GenesisRoot, Height, Outcome, Reference, RequestKey, StateRoot,
 };
 
 use super::inclusion::{CertifiedHeight, InclusionArguments};
@@ -189,7 +189,7 @@ fn describe_operations(
             }
         } else if let Outcome::Opened(account) = outcome {
             entry["opened_account"] = json!(account);
-        } else if let Operation::CreateGrant { terms, .. } = *operation {
+        } else if let Some(terms) = operation.get_grant_terms() {
             entry["account"] = json!(terms.account);
             entry["grantee"] = json!(terms.grantee);
             entry["expiry_ms"] = terms.expiry_ms.into();

@@ -187,3 +187,22 @@ fn equal_seeds_generate_the_same_ledger_on_each_host() {
         manifest.contains("http://a.invalid:7402") && manifest.contains("http://b.invalid:7404")
     );
 }
+
+#[test]
+fn assembly_refuses_an_earlier_rules_version_unless_it_is_given() {
+    let workspace = Workspace::new();
+    for (index, flags) in ["", " --rules-version 1"].into_iter().enumerate() {
+        let addresses =
+            format!("--api-url http://127.0.0.1:800{index} --peer-address 127.0.0.1:900{index}");
+        let member = format!("--dir m{index} --index {index} --name utility-{index}");
+        workspace.expect_json(0, &format!("genesis contribute {member} {addresses}{flags}"));
+    }
+    workspace.write_file("accounts.csv", "account,member,balance\n0,0,10\n");
+    let assemble =
+        "genesis assemble --accounts-file accounts.csv --output genesis --contributions m0 m1";
+    workspace.expect_error(2, assemble, "utility-1");
+    assert_eq!(
+        workspace.expect_json(0, &format!("{assemble} --rules-version 1"))["rules_version"],
+        1
+    );
+}

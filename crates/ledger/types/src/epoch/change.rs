@@ -8,9 +8,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::limits::{MAX_CHANGE_ACTIONS, MAX_MEMBERS};
 use crate::{
-    BlsPublicKey, BlsSignature, Digest, Ed25519PublicKey, Ed25519Signature, GenesisRoot, GrantId,
-    Height, MemberIndex, SigningDomain, TimeRepair, TransferKey, ValidatorIndex, ValidatorKeys,
-    ValidatorSigner, read_vector,
+    AccountId, BlsPublicKey, BlsSignature, Digest, Ed25519PublicKey, Ed25519Signature, GenesisRoot,
+    GrantId, Height, MemberIndex, SigningDomain, TimeRepair, TransferKey, ValidatorIndex,
+    ValidatorKeys, ValidatorSigner, read_vector,
 };
 
 /// Actions that take effect together or not at all.
@@ -141,6 +141,21 @@ pub enum Action {
         member: MemberIndex,
         is_archivist: bool,
     },
+    /// Follows a restart that may discard saved heights (rule D10). Every unlocked grant ends, and no
+    /// transfer credits a retired account, whose number those heights may have given to another member.
+    DiscardHeights {
+        retired_accounts: AccountRange,
+    },
+}
+
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
+#[serde(deny_unknown_fields)]
+pub struct AccountRange {
+    pub start: AccountId,
+    /// Exclusive.
+    pub end: AccountId,
 }
 
 /// Sets the number of accounts that `member` may still open.
@@ -274,6 +289,7 @@ impl Action {
             | Self::BindSignatures { .. }
             | Self::CertifyHeights { .. }
             | Self::KeepMembership { .. }
+            | Self::DiscardHeights { .. }
             | Self::Restart { .. } => None,
         }
     }
@@ -286,6 +302,12 @@ impl Action {
                 | Self::SetValidatorKey { .. }
                 | Self::SetAdminKey { .. }
         )
+    }
+}
+
+impl AccountRange {
+    pub fn contains_account(&self, account: AccountId) -> bool {
+        (self.start..self.end).contains(&account)
     }
 }
 

@@ -20,7 +20,7 @@ pub struct TimeRepair {
 
 /// Converts between Unix time and the scale of header timestamps and expiries. Both conversions are
 /// monotonic, and are the identity on a ledger without a [`TimeRepair`].
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct LedgerClock {
     repairs: Vec<TimeRepair>,
 }

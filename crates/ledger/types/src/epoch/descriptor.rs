@@ -8,9 +8,9 @@ use crate::limits::{
     MAX_NAME_BYTES,
 };
 use crate::{
-    Action, Authority, ChangeError, ChangeProposal, Digest, Ed25519PublicKey, Epoch,
-    GenesisDescriptor, LedgerClock, MemberIndex, NewKey, NewMember, NewValidatorKey, Operation,
-    Rules, Setting, ValidatorIndex, ValidatorPublicKey, compute_quorum,
+    AccountId, AccountRange, Action, Authority, ChangeError, ChangeProposal, Digest,
+    Ed25519PublicKey, Epoch, GenesisDescriptor, LedgerClock, MemberIndex, NewKey, NewMember,
+    NewValidatorKey, Operation, Rules, Setting, ValidatorIndex, ValidatorPublicKey, compute_quorum,
 };
 
 /// Each seal pauses ordering, so all members together regain one change of their own keys per
@@ -31,6 +31,8 @@ pub struct EpochDescriptor {
     /// Values that override each validator's own.
     pub settings: BTreeMap<Setting, u64>,
     pub clock: LedgerClock,
+    /// One range for each restart with [`Action::DiscardHeights`].
+    pub retired_accounts: Vec<AccountRange>,
     /// The number of changes that a quorum has approved.
     pub quorum_sequence: u32,
     /// By index. An index is never reused, because accounts name their owners by it.
@@ -98,6 +100,7 @@ impl EpochDescriptor {
             proof_parameters: genesis.proof_parameters,
             settings: BTreeMap::new(),
             clock: LedgerClock::default(),
+            retired_accounts: Vec::new(),
             quorum_sequence: 0,
             members: members.collect(),
         }
@@ -127,6 +130,12 @@ impl EpochDescriptor {
     pub fn list_archivists(&self) -> Vec<ValidatorIndex> {
         let validators = self.iterate_validators().map(|(validator, _)| validator);
         validators.filter(|validator| self.members[validator.as_usize()].is_archivist).collect()
+    }
+
+    /// The least account that is above every retired one.
+    pub fn get_retired_end(&self) -> AccountId {
+        let ranges = self.retired_accounts.iter().filter(|range| range.start < range.end);
+        ranges.map(|range| range.end).max().unwrap_or_default()
     }
 
     /// The sequence number of the next change of `authority`.
@@ -182,11 +191,32 @@ impl EpochDescriptor {
                 _ => next.apply_action(action)?,
             }
         }
+        if let Some((_, unix_ms)) =
+            proposal.find_retired_accounts().zip(proposal.find_restart_time_ms())
+        {
+            next.limit_kept_times(next.clock.to_timestamp_ms(unix_ms).max(now_ms));
+        }
         // The readers of the epoch chain follow a seal to rules of a later release too.
         if let Ok(rules) = Rules::find(next.rules_version) {
             rules.check_circuit(next.proof_parameters).map_err(ChangeError::RulesCircuit)?;
         }
         self.check_continuity(&next).map(|()| next)
+    }
+
+    /// A kept seal may be from clocks that ran ahead. No such seal is later than the restart at `now_ms`.
+    fn limit_kept_times(&mut self, now_ms: u64) {
+        let max_end_ms = now_ms.saturating_add(ADMIN_KEY_NOTICE_MS);
+        for record in &mut self.members {
+            let is_late = |notice: AdminKeyNotice| notice.end_ms > max_end_ms;
+            if record.rate_limit_reset_ms > now_ms || record.admin_key_notice.is_some_and(is_late) {
+                let record = Arc::make_mut(record);
+                record.rate_limit_reset_ms = record.rate_limit_reset_ms.min(now_ms);
+                record
+                    .admin_key_notice
+                    .iter_mut()
+                    .for_each(|it| it.end_ms = it.end_ms.min(max_end_ms));
+            }
+        }
     }
 
     fn end_notice(
@@ -320,6 +350,9 @@ impl EpochDescriptor {
             }
             Action::Restart { time_repair, .. } => {
                 time_repair.into_iter().for_each(|repair| self.clock.add_repair(repair))
+            }
+            Action::DiscardHeights { retired_accounts } => {
+                self.retired_accounts.push(retired_accounts)
             }
             Action::BindSignatures { .. }
             | Action::CertifyHeights { .. }

@@ -8,9 +8,10 @@ use rayon::prelude::*;
 use crate::keys::EpochKeys;
 use crate::limits::MAX_SEAL_PAGE_BYTES;
 use crate::{
-    CertifiedSeal, Committee, Digest, Epoch, EpochDescriptor, FinalityCertificate, FinalityHeader,
-    GenesisDescriptor, GenesisError, GenesisRoot, Height, LedgerClock, LedgerId, MemberRegistry,
-    RequestError, SealChain, SealError, SignedRequest, Timeline, VerificationError, Verified,
+    Action, CertifiedSeal, Committee, Digest, Epoch, EpochDescriptor, FinalityCertificate,
+    FinalityHeader, GenesisDescriptor, GenesisError, GenesisRoot, Height, LedgerClock, LedgerId,
+    MemberRegistry, RequestError, SealChain, SealError, SignedRequest, Timeline, VerificationError,
+    Verified,
 };
 
 const SEALS_PER_CHUNK: usize = 64;
@@ -71,6 +72,11 @@ impl EpochHistory {
     /// The clock of the latest epoch, which also converts the times of all earlier ones.
     pub fn get_clock(&self) -> LedgerClock {
         self.get_latest().descriptor.clock.clone()
+    }
+
+    /// The clock under which the batch of `height` was ordered.
+    pub fn get_clock_at(&self, height: Height) -> LedgerClock {
+        self.get_epoch_at(height).descriptor.clock.clone()
     }
 
     pub fn get_epoch(&self, epoch: Epoch) -> Result<Arc<EpochState>, VerificationError> {
@@ -148,6 +154,16 @@ impl EpochHistory {
         let others = other.list_all_seals();
         self.list_all_seals().into_iter().find(|link| {
             others.get(link.seal.epoch.as_usize()).is_none_or(|other| !other.is_equivalent_to(link))
+        })
+    }
+
+    /// Whether a seal may have revoked a transfer key. A restart may keep such a seal.
+    pub fn has_revocation(&self) -> bool {
+        let epochs = self.0.epochs.read();
+        let links = epochs.iter().filter_map(|state| state.previous_seal.as_ref());
+        let mut actions = links.flat_map(|link| link.seal.iterate_actions());
+        actions.any(|action| {
+            matches!(action, Action::RevokeTransferKey { .. } | Action::KeepMembership { .. })
         })
     }
 
@@ -304,7 +320,7 @@ impl EpochState {
             self.committee.create_successor(certificate, &link.seal, validators, keys.clone());
         let mut members =
             self.members.create_successor(link.header(), descriptor.members.len(), keys.clone());
-        members.rules_version = descriptor.rules_version;
+        members.apply_seal(link, &self.descriptor, &descriptor);
         let timeline = link.seal.find_unchanged_height().map_or(self.timeline, |height| {
             let proposals = Vec::from_iter(link.seal.changes.iter().map(|change| &change.proposal));
             self.timeline.append_restart(

@@ -1,5 +1,6 @@
 //! Who has held which key, over all epochs.
 
+use std::collections::HashSet;
 use std::sync::Arc;
 
 use crate::{
@@ -29,6 +30,8 @@ impl EpochHistory {
 pub(crate) struct KeyHistory {
     /// The keys that this epoch installs.
     holders: Vec<(Ed25519PublicKey, MemberIndex)>,
+    /// The retired keys of the members whose admission a restart has discarded.
+    discarded_holders: Vec<(Ed25519PublicKey, MemberIndex)>,
     previous: Option<Arc<Self>>,
 }
 
@@ -47,13 +50,34 @@ impl KeyHistory {
                 .filter(move |&key| old.is_none_or(|old| !old.has_key(key)))
                 .map(move |key| (key, member))
         });
-        Self { holders: holders.collect(), previous: previous.map(|(_, history)| history.clone()) }
+        let previous = previous.map(|(_, history)| history.clone());
+        Self { holders: holders.collect(), discarded_holders: Vec::new(), previous }
+    }
+
+    /// Adds the keys that the kept seals of a restart have retired. `halted` is the epoch after those
+    /// seals. A key in force there stays admissible, so that its member can join again.
+    pub(super) fn add_discarded_holders(self: &Arc<Self>, halted: &EpochState) -> Self {
+        let known: HashSet<_> = self.iterate_holders().map(|(key, _)| key).collect();
+        let is_retired = |&(key, _): &(Ed25519PublicKey, MemberIndex)| {
+            !known.contains(&key)
+                && halted.descriptor.find_member(|record| record.has_key(key)).is_none()
+        };
+        let discarded_holders =
+            halted.keys.key_history.iterate_holders().filter(is_retired).collect();
+        Self { holders: Vec::new(), discarded_holders, previous: Some(self.clone()) }
+    }
+
+    fn iterate_holders(&self) -> impl Iterator<Item = (Ed25519PublicKey, MemberIndex)> {
+        let histories = std::iter::successors(Some(self), |history| history.previous.as_deref());
+        histories
+            .flat_map(|history| history.holders.iter().chain(&history.discarded_holders))
+            .copied()
     }
 
     pub(crate) fn check_new_keys(&self, proposal: &ChangeProposal) -> Result<(), ChangeError> {
         let mut keys = proposal.actions.iter().flat_map(list_new_keys);
-        let holder = keys.find_map(|key| self.find_holder(key));
-        holder.map_or(Ok(()), |holder| Err(ChangeError::RetiredKey(holder)))
+        let holder = keys.find_map(|key| self.iterate_holders().find(|entry| entry.0 == key));
+        holder.map_or(Ok(()), |(_, holder)| Err(ChangeError::RetiredKey(holder)))
     }
 
     fn find_holder(&self, key: Ed25519PublicKey) -> Option<MemberIndex> {

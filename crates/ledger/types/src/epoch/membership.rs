@@ -53,7 +53,12 @@ impl EpochState {
                 ..(*self.descriptor).clone()
             });
             let genesis_root = self.committee.genesis_root();
-            keys = Arc::new(EpochKeys::new(genesis_root, descriptor.clone(), Some(&keys)));
+            let mut next_keys = EpochKeys::new(genesis_root, descriptor.clone(), Some(&keys));
+            if std::ptr::eq(link, &kept_seals[kept_seals.len() - 1]) {
+                next_keys.key_history =
+                    Arc::new(next_keys.key_history.add_discarded_holders(&next));
+            }
+            keys = Arc::new(next_keys);
             last = Some(next);
         }
         // Without the admitted members, a few of the remaining ones must not form a quorum.

@@ -7,8 +7,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::limits::{MAX_ACCOUNTS, MAX_MEMBERS};
 use crate::{
-    Action, ApprovedChange, Authority, Batch, ChangeError, ChangeProposal, Digest, Epoch,
-    FinalityCertificate, FinalityHeader, FinalizedBatch, Height, QuotaChange, SealError,
+    AccountRange, Action, ApprovedChange, Authority, Batch, ChangeError, ChangeProposal, Digest,
+    Epoch, FinalityCertificate, FinalityHeader, FinalizedBatch, Height, QuotaChange, SealError,
     ValidatorIndex, read_vector,
 };
 
@@ -87,6 +87,7 @@ impl Seal {
             | Action::BindSignatures { .. }
             | Action::CertifyHeights { .. }
             | Action::KeepMembership { .. }
+            | Action::DiscardHeights { .. }
             | Action::Restart { .. } => false,
         })
     }
@@ -181,6 +182,14 @@ impl ChangeProposal {
             || header_digest.is_some_and(|digest| self.list_certified_headers().contains(&digest))
     }
 
+    /// `None` unless this is a restart that may discard saved heights.
+    pub fn find_retired_accounts(&self) -> Option<AccountRange> {
+        self.actions.iter().find_map(|action| match *action {
+            Action::DiscardHeights { retired_accounts } => Some(retired_accounts),
+            _ => None,
+        })
+    }
+
     /// When a restart was proposed.
     pub fn find_restart_time_ms(&self) -> Option<u64> {
         self.actions.iter().find_map(|action| match *action {
@@ -190,7 +199,7 @@ impl ChangeProposal {
     }
 
     /// Such a restart may also replace validator keys, without which no later seal could be finalized,
-    /// and stop transfer keys that a discarded seal has retired.
+    /// stop transfer keys that a discarded seal has retired, and activate later rules.
     pub fn is_binding_restart(&self) -> bool {
         let [Action::Restart { .. }, Action::BindSignatures { .. }, others @ ..] =
             &self.actions[..]
@@ -202,6 +211,8 @@ impl ChangeProposal {
                 action,
                 Action::CertifyHeights { .. }
                     | Action::KeepMembership { .. }
+                    | Action::DiscardHeights { .. }
+                    | Action::SetRulesVersion { .. }
                     | Action::RevokeTransferKey { .. }
                     | Action::SetFrozen { is_frozen: true, .. }
                     | Action::SetValidatorKey { .. }

@@ -1,5 +1,7 @@
 //! A grant, its id, and the terms that its owner signs.
 
+use std::io;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use silverbrook_crypto::define_bytes;
 
@@ -21,11 +23,23 @@ pub struct GrantTerms {
     pub is_locked: bool,
 }
 
-/// Nothing shows that the id's owner owns the account. If it does not, the grant debits nothing.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+/// The id's owner need not own the account. If it does not, the grant debits nothing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Grant {
     pub id: GrantId,
     pub terms: GrantTerms,
+    pub lock_state: LockState,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum LockState {
+    /// Also the state of an unlocked grant, and of every grant in a verdict.
+    Unproved,
+    /// The row of its creation or last renewal has proved that the id's owner owns the account.
+    Proved,
+    /// The owner's transfer key has since been revoked. A thief may have created the lock, so the
+    /// account takes no deposits until the lock ends or the owner renews it.
+    Revoked,
 }
 
 /// The key of a grant in the table, and the order of every list of grants.
@@ -52,7 +66,42 @@ impl GrantId {
 }
 
 impl Grant {
+    pub fn new(id: GrantId, terms: GrantTerms) -> Self {
+        Self { id, terms, lock_state: LockState::Unproved }
+    }
+
     pub fn get_key(&self) -> GrantKey {
         GrantKey { owner: self.id.get_owner(), account: self.terms.account }
+    }
+}
+
+/// The last byte extends `is_locked`, so a grant of rules version 2 keeps its encoding.
+impl BorshSerialize for Grant {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let GrantTerms { account, grantee, expiry_ms, is_locked } = self.terms;
+        let code = match self.lock_state {
+            LockState::Unproved => u8::from(is_locked),
+            LockState::Proved => 2,
+            LockState::Revoked => 3,
+        };
+        (self.id, account, grantee, expiry_ms, code).serialize(writer)
+    }
+}
+
+impl BorshDeserialize for Grant {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (id, account, grantee, expiry_ms, code): (_, _, _, _, u8) =
+            BorshDeserialize::deserialize_reader(reader)?;
+        let lock_state = match code {
+            0 | 1 => LockState::Unproved,
+            2 => LockState::Proved,
+            3 => LockState::Revoked,
+            _ => {
+                let message = format!("the lock state is {code}, expected 0 to 3");
+                return Err(io::Error::new(io::ErrorKind::InvalidData, message));
+            }
+        };
+        let terms = GrantTerms { account, grantee, expiry_ms, is_locked: code > 0 };
+        Ok(Self { id, terms, lock_state })
     }
 }

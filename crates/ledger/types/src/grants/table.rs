@@ -8,8 +8,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::limits::{MAX_MEMBER_GRANTS, MAX_MEMBERS};
 use crate::{
-    Action, Batch, Digest, FinalityHeader, Grant, GrantId, GrantKey, Height, MemberIndex, Verdict,
-    read_vector,
+    AccountId, Action, Batch, Digest, FinalityHeader, FinalizedBatch, Grant, GrantId, GrantKey,
+    Height, LockState, MemberIndex, RestartEffects, RowOutcome, Verdict, read_vector,
 };
 
 /// Bound on the grants of all members.
@@ -24,6 +24,8 @@ pub struct GrantTable(Option<Arc<Owners>>);
 struct Owners {
     entries: BTreeMap<MemberIndex, Arc<OwnerGrants>>,
     min_expiry_ms: u64,
+    /// The owner of each account whose lock is [`LockState::Revoked`].
+    revoked_locks: BTreeMap<AccountId, MemberIndex>,
     root: OnceLock<Digest>,
 }
 
@@ -34,6 +36,7 @@ pub(super) struct OwnerGrants {
     pub grants: Vec<Grant>,
     pub min_expiry_ms: u64,
     pub lock_count: usize,
+    has_revoked_lock: bool,
     summary: OnceLock<OwnerSummary>,
 }
 
@@ -70,19 +73,68 @@ impl GrantTable {
         self.iterate_owners().flat_map(|(_, owned)| &owned.grants)
     }
 
-    /// The table after `batch`. It takes the batch's verdicts as they are, so a valid or certified
-    /// batch needs no other input.
+    /// The table for the verdicts of the next batch of the same epoch. It takes the verdicts of `batch`
+    /// as they are, so a valid batch needs no other input. No header binds it, because it marks no lock
+    /// as [`LockState::Proved`].
     #[must_use]
     pub fn apply_batch(&self, timestamp_ms: u64, batch: &Batch) -> Self {
-        let mut update = self.start_update(timestamp_ms);
+        self.apply_executed_batch(timestamp_ms, batch, &[])
+    }
+
+    #[must_use]
+    pub fn apply_finalized_batch(&self, finalized: &FinalizedBatch) -> Self {
+        let timestamp_ms = finalized.header().timestamp_ms;
+        self.apply_executed_batch(timestamp_ms, &finalized.batch, &finalized.outcomes)
+    }
+
+    /// The table that the header of `batch` binds.
+    #[must_use]
+    pub fn apply_executed_batch(
+        &self,
+        timestamp_ms: u64,
+        batch: &Batch,
+        outcomes: &[RowOutcome],
+    ) -> Self {
+        let restart = batch.get_grant_decisions().and_then(|decisions| decisions.restart.as_ref());
+        let table = self.apply_restart(restart);
+        let mut update = table.start_update(timestamp_ms);
         for action in batch.seal.iter().flat_map(|seal| seal.iterate_actions()) {
             update.apply_action(action);
         }
         if let Some(decisions) = batch.get_grant_decisions() {
             decisions.suspended_owners.iter().for_each(|&owner| update.end_unlocked(owner));
-            decisions.verdicts.iter().for_each(|(_, verdict)| update.apply_verdict(verdict));
+            for (index, verdict) in &decisions.verdicts {
+                match (*verdict, outcomes.get(*index as usize)) {
+                    (Verdict::GrantedIfOwner(grant), Some(RowOutcome::InsufficientFunds))
+                        if grant.terms.is_locked =>
+                    {
+                        update.insert_grant(Grant { lock_state: LockState::Proved, ..grant })
+                    }
+                    _ => update.apply_verdict(verdict),
+                }
+            }
         }
         update.into_table()
+    }
+
+    pub(super) fn apply_restart(&self, effects: Option<&RestartEffects>) -> Self {
+        let Some(effects) = effects else { return self.clone() };
+        let mut update = TableUpdate { base: self, changed: BTreeMap::new() };
+        for (owner, _) in self.iterate_owners() {
+            if effects.ends_unlocked_grants {
+                update.end_unlocked(owner);
+            }
+            for Grant { terms, .. } in update.edit_grants(owner) {
+                terms.expiry_ms = effects.convert_expiry(terms.expiry_ms);
+            }
+        }
+        effects.revoked_members.iter().for_each(|&member| update.revoke_grants(member));
+        effects.ended_grants.iter().for_each(|&id| update.end_grant(id));
+        update.into_table()
+    }
+
+    pub(super) fn has_revoked_lock(&self) -> bool {
+        self.0.as_ref().is_some_and(|owners| !owners.revoked_locks.is_empty())
     }
 
     /// `None` for the empty table, so that the headers of a ledger without grants have no such field.
@@ -140,15 +192,16 @@ impl TableUpdate<'_> {
             || self.base.get_owned(owner).is_some_and(|owned| owned.lock_count > 0)
     }
 
+    /// Whether the lock on `account` is [`LockState::Revoked`].
+    pub fn is_lock_revoked(&self, account: AccountId) -> bool {
+        let owner = self.base.0.as_ref().and_then(|owners| owners.revoked_locks.get(&account));
+        let grant = owner.and_then(|&owner| self.find_by_key(GrantKey { owner, account }));
+        grant.is_some_and(|grant| grant.lock_state == LockState::Revoked)
+    }
+
     pub fn apply_verdict(&mut self, verdict: &Verdict) {
         match verdict {
-            Verdict::Granted(grant) => {
-                let grants = self.edit_grants(grant.id.get_owner());
-                match grants.binary_search_by_key(&grant.get_key(), Grant::get_key) {
-                    Ok(index) => grants[index] = *grant,
-                    Err(index) => grants.insert(index, *grant),
-                }
-            }
+            Verdict::Granted(grant) | Verdict::GrantedIfOwner(grant) => self.insert_grant(*grant),
             Verdict::Ended(ended) => self.end_grant(ended.id),
             Verdict::Denied(_) => {}
         }
@@ -159,14 +212,32 @@ impl TableUpdate<'_> {
         self.edit_grants(owner).retain(|grant| grant.terms.is_locked);
     }
 
+    /// Only a proved lock stops deposits, or any member could block another's account.
+    fn revoke_grants(&mut self, owner: MemberIndex) {
+        self.end_unlocked(owner);
+        for grant in self.edit_grants(owner) {
+            if grant.lock_state == LockState::Proved {
+                grant.lock_state = LockState::Revoked;
+            }
+        }
+    }
+
+    fn insert_grant(&mut self, grant: Grant) {
+        let grants = self.edit_grants(grant.id.get_owner());
+        match grants.binary_search_by_key(&grant.get_key(), Grant::get_key) {
+            Ok(index) => grants[index] = grant,
+            Err(index) => grants.insert(index, grant),
+        }
+    }
+
     fn end_grant(&mut self, id: GrantId) {
         self.edit_grants(id.get_owner()).retain(|grant| grant.id != id);
     }
 
     fn apply_action(&mut self, action: &Action) {
         match *action {
-            Action::RevokeTransferKey { member }
-            | Action::SetFrozen { member, is_frozen: true } => self.end_unlocked(member),
+            Action::RevokeTransferKey { member } => self.revoke_grants(member),
+            Action::SetFrozen { member, is_frozen: true } => self.end_unlocked(member),
             Action::EndGrant { grant_id } => self.end_grant(grant_id),
             Action::SetFrozen { is_frozen: false, .. }
             | Action::SetTransferKey { .. }
@@ -184,6 +255,7 @@ impl TableUpdate<'_> {
             | Action::BindSignatures { .. }
             | Action::CertifyHeights { .. }
             | Action::UseSequence { .. }
+            | Action::DiscardHeights { .. }
             | Action::KeepMembership { .. } => {}
         }
     }
@@ -205,8 +277,13 @@ impl TableUpdate<'_> {
             };
         }
         let min_expiry_ms = entries.values().map(|owned| owned.min_expiry_ms).min();
+        let revoked_locks = (entries.values().filter(|owned| owned.has_revoked_lock))
+            .flat_map(|owned| &owned.grants)
+            .filter(|grant| grant.lock_state == LockState::Revoked)
+            .map(|grant| (grant.terms.account, grant.id.get_owner()))
+            .collect();
         GrantTable(min_expiry_ms.map(|min_expiry_ms| {
-            Arc::new(Owners { entries, min_expiry_ms, root: OnceLock::new() })
+            Arc::new(Owners { entries, min_expiry_ms, revoked_locks, root: OnceLock::new() })
         }))
     }
 }
@@ -215,7 +292,8 @@ impl OwnerGrants {
     fn new(grants: Vec<Grant>) -> Option<Self> {
         let min_expiry_ms = grants.iter().map(|grant| grant.terms.expiry_ms).min()?;
         let lock_count = grants.iter().filter(|grant| grant.terms.is_locked).count();
-        Some(Self { grants, min_expiry_ms, lock_count, summary: OnceLock::new() })
+        let has_revoked_lock = grants.iter().any(|grant| grant.lock_state == LockState::Revoked);
+        Some(Self { grants, min_expiry_ms, lock_count, has_revoked_lock, summary: OnceLock::new() })
     }
 
     pub fn get_summary(&self) -> &OwnerSummary {

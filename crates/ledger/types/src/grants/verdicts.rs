@@ -4,7 +4,7 @@
 //! outcomes and the next table then follow from the batch alone, so provers need no table.
 
 use std::cell::LazyCell;
-use std::io;
+use std::io::{self, Read};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
@@ -12,13 +12,18 @@ use serde::{Deserialize, Serialize};
 use super::table::TableUpdate;
 use crate::limits::{MAX_BATCH_OPERATIONS, MAX_GRANT_LIFETIME_MS, MAX_MEMBER_GRANTS, MAX_MEMBERS};
 use crate::{
-    Batch, Grant, GrantId, GrantKey, GrantTable, GrantTerms, MemberIndex, MemberRegistry,
-    Operation, Outcome, Transfer, read_vector,
+    AccountId, Batch, Grant, GrantId, GrantKey, GrantTable, GrantTerms, Height, MemberIndex,
+    MemberRegistry, Operation, Outcome, RestartEffects, RowOutcome, Transfer, read_vector,
 };
 
+/// Stands before [`GrantDecisions`] that have a restart, and is followed by its effects.
+const RESTART_MARKER: u32 = u32::MAX;
+
 /// What the grant rules decide for one batch.
-#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct GrantDecisions {
+    /// Present in the first batch after a restart, if it changes the table. It applies first.
+    pub restart: Option<RestartEffects>,
     /// The frozen or revoked members whose unlocked grants end before the first operation. A seal
     /// ends those by itself, but a restart is in no batch.
     pub suspended_owners: Vec<MemberIndex>,
@@ -33,6 +38,9 @@ pub enum Verdict {
     Ended(Grant),
     /// The operation's row has the amount 0.
     Denied(Denial),
+    /// `Granted` from rules version 3 on. The operation's row shows whether the signer owns the account,
+    /// and gives the result `not_owner` or `unknown_account` if it does not.
+    GrantedIfOwner(Grant),
 }
 
 #[derive(
@@ -49,18 +57,30 @@ pub enum Denial {
     GrantLimitExceeded,
     /// The expiry has passed, or is more than `MAX_GRANT_LIFETIME_MS` ahead.
     InvalidExpiry,
+    /// A restart has retired the number of the credited account.
+    RetiredAccount,
+    /// The lock on the credited account is [`LockState::Revoked`](crate::LockState::Revoked).
+    DepositsSuspended,
 }
 
 impl GrantTable {
-    /// The decisions that a valid batch with the requests of `batch` holds. `None` if there is none.
+    /// The decisions that a valid batch at `height` with the requests of `batch` holds, if any.
     pub fn decide_batch(
         &self,
         members: &MemberRegistry,
+        height: Height,
         timestamp_ms: u64,
         batch: &Batch,
     ) -> Option<GrantDecisions> {
-        let mut update = self.start_update(timestamp_ms);
-        let suspended_owners = self.list_suspended_owners(members);
+        let restart = self.find_restart_effects(members, height);
+        let table = self.apply_restart(restart);
+        let mut update = table.start_update(timestamp_ms);
+        let suspended_owners = table.list_suspended_owners(members);
+        let checks_credits = table.has_revoked_lock() || members.has_retired_accounts();
+        let create_verdict = match members.get_rules() {
+            Ok(rules) if rules.proves_grant_owners => Verdict::GrantedIfOwner,
+            _ => Verdict::Granted,
+        };
         suspended_owners.iter().for_each(|&owner| update.end_unlocked(owner));
         let (mut verdicts, mut first_index) = (Vec::new(), 0);
         for request in batch.requests.iter().map(|signed| &signed.request) {
@@ -70,18 +90,31 @@ impl GrantTable {
             let mut may_have_lock = update.may_have_lock(signer);
             for (offset, operation) in request.operations.iter().enumerate() {
                 let verdict = match *operation {
-                    Operation::Transfer(transfer) if may_have_lock => {
-                        update.check_own_debit(signer, transfer).err().map(Verdict::Denied)
+                    Operation::Transfer(transfer) if may_have_lock || checks_credits => {
+                        let result = update.check_own_debit(signer, transfer);
+                        result
+                            .and(update.check_credit(members, transfer))
+                            .err()
+                            .map(Verdict::Denied)
                     }
                     Operation::Transfer(_) | Operation::OpenAccount => None,
                     Operation::DelegatedTransfer { transfer, grant_id } => {
-                        update.check_debit(signer, transfer, grant_id).err().map(Verdict::Denied)
+                        let result = update.check_debit(signer, transfer, grant_id);
+                        result
+                            .and(update.check_credit(members, transfer))
+                            .err()
+                            .map(Verdict::Denied)
                     }
                     Operation::CreateGrant { terms, .. } => {
                         may_have_lock = true;
                         let new_id = GrantId::compute(signer, *signing_digest, offset);
                         let result = update.check_creation(new_id, terms, timestamp_ms);
-                        Some(result.map_or_else(Verdict::Denied, Verdict::Granted))
+                        Some(result.map_or_else(Verdict::Denied, create_verdict))
+                    }
+                    Operation::RenewGrant { grant_id, terms, .. } => {
+                        may_have_lock = true;
+                        let result = update.check_renewal(signer, grant_id, terms, timestamp_ms);
+                        Some(result.map_or_else(Verdict::Denied, create_verdict))
                     }
                     Operation::EndGrant(grant_id) => {
                         let result = update.check_end(signer, grant_id);
@@ -95,7 +128,7 @@ impl GrantTable {
             }
             first_index += request.operations.len();
         }
-        Some(GrantDecisions { suspended_owners, verdicts })
+        Some(GrantDecisions { restart: restart.cloned(), suspended_owners, verdicts })
             .filter(|decisions| *decisions != GrantDecisions::default())
     }
 
@@ -103,14 +136,31 @@ impl GrantTable {
     pub fn has_valid_decisions(
         &self,
         members: &MemberRegistry,
+        height: Height,
         timestamp_ms: u64,
         batch: &Batch,
     ) -> bool {
-        self.decide_batch(members, timestamp_ms, batch).as_ref() == batch.get_grant_decisions()
+        self.decide_batch(members, height, timestamp_ms, batch).as_ref()
+            == batch.get_grant_decisions()
     }
 
-    /// The owners of unlocked grants that cannot sign. While there is one, no seal is valid.
-    pub fn list_suspended_owners(&self, members: &MemberRegistry) -> Vec<MemberIndex> {
+    /// Whether the batch at `height` has to apply a restart to this table, and so cannot be a seal.
+    pub fn has_pending_restart(&self, members: &MemberRegistry, height: Height) -> bool {
+        self.find_restart_effects(members, height).is_some()
+            || !self.list_suspended_owners(members).is_empty()
+    }
+
+    fn find_restart_effects<'a>(
+        &self,
+        members: &'a MemberRegistry,
+        height: Height,
+    ) -> Option<&'a RestartEffects> {
+        let effects = members.get_restart_effects(height);
+        effects.filter(|&effects| self.apply_restart(Some(effects)) != *self)
+    }
+
+    /// The owners of unlocked grants that cannot sign.
+    fn list_suspended_owners(&self, members: &MemberRegistry) -> Vec<MemberIndex> {
         let owners = self.iterate_owners().filter(|&(owner, owned)| {
             owned.lock_count < owned.grants.len() && members.is_suspended(owner)
         });
@@ -120,11 +170,23 @@ impl GrantTable {
 
 impl TableUpdate<'_> {
     fn check_own_debit(&self, signer: MemberIndex, transfer: Transfer) -> Result<(), Denial> {
-        // Such a transfer is `invalid` on every account, as a placeholder has to be.
-        let is_invalid = transfer.amount.0 == 0 || transfer.from == transfer.to;
         match self.find_by_key(GrantKey { owner: signer, account: transfer.from }) {
-            Some(grant) if grant.terms.is_locked && !is_invalid => Err(Denial::AccountLocked),
+            Some(grant) if grant.terms.is_locked && !is_invalid(transfer) => {
+                Err(Denial::AccountLocked)
+            }
             _ => Ok(()),
+        }
+    }
+
+    fn check_credit(&self, members: &MemberRegistry, transfer: Transfer) -> Result<(), Denial> {
+        if is_invalid(transfer) {
+            Ok(())
+        } else if members.is_retired(transfer.to) {
+            Err(Denial::RetiredAccount)
+        } else if self.is_lock_revoked(transfer.to) {
+            Err(Denial::DepositsSuspended)
+        } else {
+            Ok(())
         }
     }
 
@@ -150,14 +212,14 @@ impl TableUpdate<'_> {
         if !terms.has_valid_expiry(timestamp_ms) {
             return Err(Denial::InvalidExpiry);
         }
-        let created = Grant { id: new_id, terms };
+        let created = Grant::new(new_id, terms);
         match self.find_by_key(created.get_key()) {
-            Some(&Grant { id, terms: current })
+            Some(&Grant { id, terms: current, .. })
                 if terms.grantee == current.grantee
                     && terms.expiry_ms >= current.expiry_ms
                     && terms.is_locked >= current.is_locked =>
             {
-                Ok(Grant { id, terms })
+                Ok(Grant::new(id, terms))
             }
             Some(_) => Err(Denial::GrantExists),
             None if self.get_grants(new_id.get_owner()).len() >= MAX_MEMBER_GRANTS => {
@@ -169,8 +231,24 @@ impl TableUpdate<'_> {
         }
     }
 
+    fn check_renewal(
+        &self,
+        signer: MemberIndex,
+        grant_id: GrantId,
+        terms: GrantTerms,
+        timestamp_ms: u64,
+    ) -> Result<Grant, Denial> {
+        match self.find_by_key(GrantKey { owner: signer, account: terms.account }) {
+            Some(grant) if grant.id == grant_id => {
+                self.check_creation(grant_id, terms, timestamp_ms)
+            }
+            _ => Err(Denial::NoGrant),
+        }
+    }
+
     fn check_end(&self, signer: MemberIndex, grant_id: GrantId) -> Result<Grant, Denial> {
-        let grant = *self.find_by_id(grant_id).ok_or(Denial::NoGrant)?;
+        // Voters differ in whether they know that a lock is proved, so the verdict omits its state.
+        let grant = Grant::new(grant_id, self.find_by_id(grant_id).ok_or(Denial::NoGrant)?.terms);
         if signer == grant.terms.grantee {
             Ok(grant)
         } else if signer != grant_id.get_owner() {
@@ -183,6 +261,25 @@ impl TableUpdate<'_> {
     }
 }
 
+/// Such a transfer is `invalid` on every account, as a placeholder has to be.
+fn is_invalid(transfer: Transfer) -> bool {
+    transfer.amount.0 == 0 || transfer.from == transfer.to
+}
+
+impl Verdict {
+    /// Whether the operation's result is this verdict, if its row has `outcome`.
+    pub(crate) fn explains_outcome(&self, outcome: RowOutcome) -> bool {
+        match self {
+            // The probe of account 0 credits account 1, which a ledger may lack.
+            Self::GrantedIfOwner(grant) => {
+                outcome == RowOutcome::InsufficientFunds
+                    || outcome == RowOutcome::UnknownAccount && grant.terms.account == AccountId(0)
+            }
+            Self::Granted(_) | Self::Ended(_) | Self::Denied(_) => outcome == RowOutcome::Invalid,
+        }
+    }
+}
+
 impl GrantTerms {
     /// Whether a batch with the timestamp `now_ms` may create the grant.
     pub fn has_valid_expiry(&self, now_ms: u64) -> bool {
@@ -191,6 +288,13 @@ impl GrantTerms {
 }
 
 impl GrantDecisions {
+    /// The first rules version that has such decisions.
+    pub(crate) fn get_rules_version(&self) -> u16 {
+        let has_probe =
+            self.verdicts.iter().any(|entry| matches!(entry.1, Verdict::GrantedIfOwner(_)));
+        if has_probe || self.restart.is_some() { 3 } else { 2 }
+    }
+
     /// `verdicts` must be in order, as those of a batch with a valid form are.
     pub fn get_verdict(&self, index: u32) -> Option<&Verdict> {
         let found = self.verdicts.binary_search_by_key(&index, |entry| entry.0);
@@ -201,7 +305,7 @@ impl GrantDecisions {
 impl From<&Verdict> for Outcome {
     fn from(verdict: &Verdict) -> Self {
         match *verdict {
-            Verdict::Granted(grant) => Self::Granted(grant.id),
+            Verdict::Granted(grant) | Verdict::GrantedIfOwner(grant) => Self::Granted(grant.id),
             Verdict::Ended(grant) => Self::Ended(grant.id),
             Verdict::Denied(denial) => Self::Denied(denial),
         }
@@ -216,13 +320,34 @@ impl Denial {
             Self::GrantExists => "grant_exists",
             Self::GrantLimitExceeded => "grant_limit_exceeded",
             Self::InvalidExpiry => "invalid_expiry",
+            Self::RetiredAccount => "retired_account",
+            Self::DepositsSuspended => "deposits_suspended",
         }
     }
 }
 
+impl BorshSerialize for GrantDecisions {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        if let Some(effects) = &self.restart {
+            BorshSerialize::serialize(&(RESTART_MARKER, effects), writer)?;
+        }
+        BorshSerialize::serialize(&(&self.suspended_owners, &self.verdicts), writer)
+    }
+}
+
 impl BorshDeserialize for GrantDecisions {
-    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        let (restart, owner_count) = match u32::deserialize_reader(reader)? {
+            RESTART_MARKER => {
+                let (effects, owner_count) = BorshDeserialize::deserialize_reader(reader)?;
+                (Some(effects), owner_count)
+            }
+            owner_count => (None, owner_count),
+        };
+        let prefix = u32::to_le_bytes(owner_count);
+        let reader = &mut prefix.chain(reader);
         Ok(Self {
+            restart,
             suspended_owners: read_vector(reader, "suspended owner count", MAX_MEMBERS)?,
             verdicts: read_vector(reader, "verdict count", MAX_BATCH_OPERATIONS)?,
         })

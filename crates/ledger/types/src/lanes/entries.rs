@@ -194,7 +194,9 @@ impl Batch {
         for ExecutedRequest { request, first_index, outcomes } in self.iterate_executed(outcomes) {
             for (offset, operation) in request.operations.iter().enumerate() {
                 let index = first_index + offset as u32;
-                let Some((transfer, grant)) = self.describe_operation(index, operation) else {
+                let Some((transfer, grant)) =
+                    self.describe_operation(index, operation, outcomes[offset])
+                else {
                     continue;
                 };
                 let mut entry = FeedTransfer {
@@ -222,6 +224,7 @@ impl Batch {
         &self,
         index: u32,
         operation: &Operation,
+        outcome: Outcome,
     ) -> Option<(Transfer, Option<GrantEvent>)> {
         let get_verdict = || self.get_grant_decisions()?.get_verdict(index).copied();
         match *operation {
@@ -231,9 +234,15 @@ impl Batch {
                 None => Some((transfer, Some(GrantEvent::Debit(grant_id)))),
                 Some(_) => Some((transfer, Some(GrantEvent::DeniedDebit(grant_id)))),
             },
-            Operation::CreateGrant { .. } | Operation::EndGrant(_) => {
+            Operation::CreateGrant { .. }
+            | Operation::RenewGrant { .. }
+            | Operation::EndGrant(_) => {
+                // A grant on another member's account is in no feed.
+                outcome.get_grant_id()?;
                 let (account, event) = match get_verdict()? {
-                    Verdict::Granted(grant) => (grant.terms.account, GrantEvent::Created(grant)),
+                    Verdict::Granted(grant) | Verdict::GrantedIfOwner(grant) => {
+                        (grant.terms.account, GrantEvent::Created(grant))
+                    }
                     Verdict::Ended(grant) => (grant.terms.account, GrantEvent::Ended(grant)),
                     Verdict::Denied(_) => return None,
                 };

@@ -77,15 +77,20 @@ impl History {
         if members.salts_batches() {
             batch.add_salt();
         }
-        batch.set_grant_decisions(self.grants.decide_batch(members, timestamp_ms, &batch));
+        batch.set_grant_decisions(self.grants.decide_batch(
+            members,
+            Height(0),
+            timestamp_ms,
+            &batch,
+        ));
         self.append_unchecked(timestamp_ms, batch);
     }
 
     fn append_unchecked(&mut self, timestamp_ms: u64, batch: Batch) {
-        self.grants = self.grants.apply_batch(timestamp_ms, &batch);
         let batch = Arc::new(batch);
         let operations = batch.collect_operations();
         let outcomes = compute_outcomes(&self.state, &operations).unwrap();
+        self.grants = self.grants.apply_executed_batch(timestamp_ms, &batch, &outcomes);
         self.state.apply_outcomes(&operations, &outcomes).unwrap();
         let genesis = FinalityCertificate::genesis(&self.committee).into_inner();
         let proved = ProvedBatch {

@@ -207,6 +207,14 @@ impl HistoryReader {
             Err(CallError::Refused(problem)) if Some(problem.code) == self.disproved_refusal => {
                 Err(problem.into())
             }
+            // The own validator may run an earlier release, so only the others show that a query is invalid.
+            Err(CallError::Refused(problem))
+                if problem.status == 400
+                    && self.trusted_validator == Some(validator)
+                    && self.client.route.list_validators().len() > 1 =>
+            {
+                Err(problem.into())
+            }
             Err(CallError::Refused(problem)) if matches!(problem.status, 400 | 404 | 409 | 410) => {
                 Ok(Err(problem))
             }

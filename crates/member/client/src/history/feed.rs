@@ -119,8 +119,15 @@ impl HistoryReader {
             let transfers = link.entries.iter().filter(|transfer| !transfer.is_placeholder());
             let selected = transfers
                 .filter(move |transfer| (cursor..end).contains(&get_cursor(transfer.index)));
-            selected
-                .map(|transfer| FeedEntry::new(member, link.height, link.timestamp_ms, transfer))
+            selected.map(|transfer| {
+                FeedEntry::new(
+                    member,
+                    link.height,
+                    link.timestamp_ms,
+                    transfer,
+                    self.client.epochs(),
+                )
+            })
         });
         let entries = remaining.by_ref().take(limit).collect();
         let next_cursor = remaining.next().map_or(end, |entry| entry.record.get_cursor());

@@ -5,7 +5,7 @@ use std::collections::HashMap;
 use hyper::header::HeaderValue;
 use parking_lot::Mutex;
 use silverbrook_access::{AccessKey, AccessToken, Audience, KeyDirectory};
-use silverbrook_types::Ed25519PublicKey;
+use silverbrook_types::{Ed25519PublicKey, EpochHistory};
 
 const HOUR_MS: u64 = 3_600_000;
 /// Long enough that a clock that is days wrong does not stop reads. Only the validator for which a
@@ -14,6 +14,7 @@ const TOKEN_LIFETIME_MS: u64 = 7 * 24 * HOUR_MS;
 
 pub(super) struct Credentials {
     pub directory: KeyDirectory,
+    pub epochs: EpochHistory,
     signer: Mutex<Option<TokenSigner>>,
 }
 
@@ -25,8 +26,12 @@ struct TokenSigner {
 }
 
 impl Credentials {
-    pub fn new(directory: KeyDirectory) -> Self {
-        Self { directory, signer: Mutex::default() }
+    pub fn new(epochs: &EpochHistory) -> Self {
+        Self {
+            directory: KeyDirectory::new(epochs),
+            epochs: epochs.clone(),
+            signer: Mutex::default(),
+        }
     }
 
     pub fn set_key(&self, key: AccessKey) {

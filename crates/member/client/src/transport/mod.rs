@@ -21,11 +21,11 @@ use hyper::header::{AUTHORIZATION, CONTENT_TYPE};
 use hyper::http::request::Builder;
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
-use silverbrook_access::{AccessKey, ExpectedServer, KeyDirectory};
+use silverbrook_access::{AccessKey, ExpectedServer};
 use silverbrook_api::{BORSH_CONTENT_TYPE, Problem};
 use silverbrook_types::limits::MAX_MEMBERS;
 use silverbrook_types::{
-    AddressRecord, Ed25519PublicKey, Epoch, EpochHistory, EpochState, ValidatorIndex,
+    AddressRecord, Ed25519PublicKey, Epoch, EpochHistory, EpochState, Timeline, ValidatorIndex,
 };
 use tokio::time::Instant;
 
@@ -112,7 +112,7 @@ impl Endpoint {
         urls: &[String],
         epochs: &EpochHistory,
     ) -> Result<Vec<Self>, ClientError> {
-        let credentials = Arc::new(Credentials::new(KeyDirectory::new(epochs)));
+        let credentials = Arc::new(Credentials::new(epochs));
         let create_endpoint = |(url, index): (&str, u16)| {
             let url = (!url.is_empty()).then(|| parse_api_url(url).map(upgrade_url)).transpose()?;
             Ok(Self::from_parts(url, Some((ValidatorIndex(index), credentials.clone()))))
@@ -314,6 +314,10 @@ impl Endpoint {
             }
             if let Some(header) = credentials.get_header(audience, get_unix_time_ms()) {
                 call = call.header(AUTHORIZATION, header);
+            }
+            let timeline = credentials.epochs.get_timeline();
+            if timeline != Timeline::default() {
+                call = call.header(silverbrook_api::TIMELINE_HEADER, timeline.to_string());
             }
         }
         let request = call.body(body).map_err(|error| self.convert_error(&error))?;

@@ -7,7 +7,7 @@ use std::collections::HashMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use silverbrook_client::EpochId;
-use silverbrook_types::{Digest, Height, encode};
+use silverbrook_types::{Digest, Height, LedgerClock, encode};
 
 use super::dropping::StoredKey;
 use super::{KeyCache, MIN_INGESTED_RECORDS, Table, Total, decode_extended_value, decode_value};
@@ -88,6 +88,13 @@ impl KeyCache {
         self.write_with_cursor(updates, cursor).map(|()| count)
     }
 
+    /// Moves each call with a daily limit to the day that `clock` gives its timestamp. Durable on return.
+    pub(crate) fn assign_days(&self, clock: &LedgerClock) -> Result<()> {
+        let updates = self.rewrite_records(Height(u64::MAX), |record| record.assign_day(clock));
+        self.write_batch(self.mark_damage(updates)?)?;
+        self.sync_database()
+    }
+
     /// The lowest height of a record that `is_match` accepts.
     pub(crate) fn find_first_height(
         &self,
@@ -134,8 +141,17 @@ impl KeyCache {
         Ok(batch.commit()?)
     }
 
-    /// The updates that delete the records above `height`, and make each total the sum of the others.
     fn truncate_records(&self, height: Height) -> Result<Vec<Update>> {
+        self.rewrite_records(height, |_| false)
+    }
+
+    /// The updates that delete the records above `height`, store the others for which `edit_record` returns
+    /// true, and make each total the sum of the records that remain.
+    fn rewrite_records(
+        &self,
+        height: Height,
+        edit_record: impl Fn(&mut CallRecord) -> bool,
+    ) -> Result<Vec<Update>> {
         let (mut updates, mut totals) = (Vec::new(), HashMap::<Budget, Total>::new());
         for entry in self.entries.prefix(Table::Totals.encode_key(&[])) {
             totals.insert(decode_value(&entry.key()?[1..])?, Total::default());
@@ -145,10 +161,13 @@ impl KeyCache {
             let stored = StoredKey::decode(&value)?;
             if stored.get_height() > height {
                 updates.push((key.to_vec(), None));
-            } else if let Some(record) = stored.into_record()
-                && let Some((budget, amount)) = record.get_spending()
-            {
-                totals.entry(budget).or_default().add_amount(amount, record.height);
+            } else if let Some(mut record) = stored.into_record() {
+                if edit_record(&mut record) {
+                    updates.push((key.to_vec(), Some(encode(&record))));
+                }
+                if let Some((budget, amount)) = record.get_spending() {
+                    totals.entry(budget).or_default().add_amount(amount, record.height);
+                }
             }
         }
         updates.extend(totals.into_iter().map(Total::create_update));

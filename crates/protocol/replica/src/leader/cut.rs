@@ -56,7 +56,8 @@ impl Cut {
         if members.salts_batches() {
             batch.add_salt();
         }
-        batch.set_grant_decisions(grants.decide_batch(members, self.timestamp_ms, &batch));
+        let height = self.parent.height.next();
+        batch.set_grant_decisions(grants.decide_batch(members, height, self.timestamp_ms, &batch));
         ChainBatch::with_round(self.parent, round, self.timestamp_ms, Arc::new(batch))
     }
 

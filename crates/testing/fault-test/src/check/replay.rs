@@ -5,7 +5,9 @@ use std::collections::BTreeMap;
 
 use itertools::Itertools;
 use silverbrook_state::State;
-use silverbrook_types::{Batch, FinalityHeader, GrantTable, MemberRegistry, Receipt};
+use silverbrook_types::{
+    Batch, FinalityHeader, GrantTable, MemberRegistry, Outcome, Receipt, RowOutcome,
+};
 
 use super::model::Model;
 use super::{Violations, require};
@@ -25,6 +27,7 @@ pub fn check_by_replay(
     let mut batches = receipts.into_group_map_by(|(_, receipt)| receipt.height);
     let mut reads = record.reads.iter().into_group_map_by(|read| read.certificate.statement.height);
     let mut model = Model::new(&record.initial_state.value);
+    model.0.rules_version = record.genesis.rules_version;
     let (members, mut grants) = (MemberRegistry::new(&record.genesis), GrantTable::default());
     let account_count = record.initial_state.value.accounts.len();
     let root_stride = (account_count * headers.len()).div_ceil(MAX_HASHED_ACCOUNTS).max(1);
@@ -33,6 +36,7 @@ pub fn check_by_replay(
         let height = header.height;
         let link = record.seals.iter().find(|link| header.is_seal && link.header() == header);
         let mut batch = Batch { seal: link.map(|link| link.seal.clone()), ..Batch::default() };
+        let mut row_outcomes = Vec::new();
         model.0.start_batch(header.timestamp_ms, batch.seal.as_deref());
         for (&index, receipt) in batches.remove(&height).unwrap_or_default() {
             let signed = &record.requests[index].signed;
@@ -46,11 +50,21 @@ pub fn check_by_replay(
                 *actual == expected,
                 "request {index} has the outcomes {actual:?}, but the replay gives {expected:?}"
             );
+            // The table reads only the outcome of the row that proves a grant's owner.
+            row_outcomes.extend(expected.iter().map(|outcome| match outcome {
+                Outcome::Granted(_) => RowOutcome::InsufficientFunds,
+                _ => RowOutcome::Invalid,
+            }));
             batch.requests.push(signed.clone());
         }
         // Only the digest needs the verdicts. The model has checked what they mean.
-        batch.set_grant_decisions(grants.decide_batch(&members, header.timestamp_ms, &batch));
-        grants = grants.apply_batch(header.timestamp_ms, &batch);
+        batch.set_grant_decisions(grants.decide_batch(
+            &members,
+            height,
+            header.timestamp_ms,
+            &batch,
+        ));
+        grants = grants.apply_executed_batch(header.timestamp_ms, &batch, &row_outcomes);
         // An honest leader adds a salt under rules version 2, but a batch without one is valid too.
         if batch.compute_digest() != header.batch_digest {
             batch.add_salt();

@@ -103,6 +103,7 @@ impl Ledger {
             (self.create_batch(request_index), MemberRegistry::new(&self.record.genesis));
         batch.set_grant_decisions(self.grants.decide_batch(
             &members,
+            self.get_head().height.next(),
             self.get_head().timestamp_ms + 1000,
             &batch,
         ));
@@ -132,7 +133,8 @@ impl Ledger {
         }
         let tree = ReceiptTree::new(self.committee.genesis_root(), &batch, outcomes).unwrap();
         let (parent, table) = (self.get_head(), self.model.build_table());
-        self.grants = self.grants.apply_batch(parent.timestamp_ms + 1000, &batch);
+        self.grants =
+            self.grants.apply_executed_batch(parent.timestamp_ms + 1000, &batch, outcomes);
         let header = FinalityHeader {
             height: parent.height.next(),
             parent: parent.compute_digest(),

@@ -6,6 +6,7 @@ use silverbrook_reference_ledger::LedgerWithGrants;
 use silverbrook_types::{
     BatchId, CertifiedSeal, Committee, Epoch, FinalityCertificate, FinalityHeader, FinalizedBatch,
     GrantTable, Height, MemberRegistry, ReceiptTree, Record, Request, RequestKey, ValidatorIndex,
+    Verdict,
 };
 
 use super::votes::VoteLog;
@@ -179,6 +180,9 @@ impl SafetyChecker {
 
     fn check_grants(&mut self, finalized: &FinalizedBatch) -> Result<(), Violation> {
         let (header, root) = (finalized.header(), self.committee.genesis_root());
+        let mut verdicts = finalized.batch.get_verdicts().iter();
+        let has_version_2_grant = verdicts.any(|entry| matches!(entry.1, Verdict::Granted(_)));
+        self.model.rules_version = if has_version_2_grant { 2 } else { 3 };
         self.model.start_batch(header.timestamp_ms, finalized.batch.seal.as_deref());
         let requests = finalized.batch.requests.iter().map(|signed| &signed.request);
         let expected = Vec::from_iter(requests.flat_map(|it| self.model.execute_request(root, it)));

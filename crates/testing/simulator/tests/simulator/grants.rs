@@ -106,7 +106,7 @@ fn batch_gets_votes_only_with_the_verdicts_of_the_rules() {
         )]);
         let members = create_members(&committee, Arc::default());
         let mut decisions =
-            GrantTable::default().decide_batch(&members, START_UNIX_MS, &batch).unwrap();
+            GrantTable::default().decide_batch(&members, Height(1), START_UNIX_MS, &batch).unwrap();
         forge(&mut decisions.verdicts);
         batch.set_grant_decisions(Some(decisions));
 

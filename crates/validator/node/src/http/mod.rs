@@ -129,7 +129,11 @@ pub(crate) fn start_server(
     });
     let encryption = Encryption::Optional(access.create_tls_identity()?);
     let reads = Arc::new(create_read_api(handles)?);
-    let read_routes = Router::from(read_api::build_routes()).with_state(reads.clone());
+    let epochs = reads.get_handles().epochs.clone();
+    let check_timeline = axum::middleware::from_fn_with_state(epochs, read_api::check_timeline);
+    let read_routes = Router::from(read_api::build_routes())
+        .route_layer(check_timeline)
+        .with_state(reads.clone());
     let api =
         Arc::new(Api { server, access, handles: handles.clone(), reads, limits, admission_queue });
     let router =

@@ -17,7 +17,7 @@ fn add_locks(batch: &mut Batch, height: Height, timestamp_ms: u64) {
             is_locked: true,
         };
         let id = GrantId::compute(MemberIndex(height.0 as u16), Digest::default(), index as usize);
-        (index, Verdict::Granted(Grant { id, terms }))
+        (index, Verdict::Granted(Grant::new(id, terms)))
     };
     let verdicts = (0..GRANTS_PER_HEIGHT).map(create_lock).collect();
     batch.set_grant_decisions(Some(GrantDecisions { verdicts, ..Default::default() }));

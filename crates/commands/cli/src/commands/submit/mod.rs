@@ -169,7 +169,7 @@ impl Arguments {
             self.transfers.canonicalize().map(|path| path.with_added_extension("journal"));
         let (timeout, is_dry_run, is_repeat) = (self.timeout, self.dry_run, self.repeat);
         let reader = JournalReader { context, rows: file.rows(), timeout, is_dry_run, is_repeat };
-        let registry = session.state_directory.join("submitted");
+        let registry = session.state_directory.profile_directory.join("submitted");
         reader.read_journals(self.journal.clone().or(default_path.ok()), &registry).await
     }
 

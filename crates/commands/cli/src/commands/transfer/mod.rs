@@ -173,6 +173,9 @@ impl SubmissionArguments {
             Some(_) => self.send_with_key(session, signer, &mut checker, &mut result).await?,
             None => self.send_with_new_key(&mut checker, &mut result).await?,
         };
+        if let CallEnd::Saved(saved) | CallEnd::SavedEarlier(saved) = &end {
+            session.client.record_opened_accounts(&saved.outcomes);
+        }
         let failure = match &end {
             CallEnd::Unknown(cause) => Some(cause.clone()),
             CallEnd::Expired => {
@@ -435,7 +438,9 @@ fn describe_result(
         Operation::Transfer(transfer) | Operation::DelegatedTransfer { transfer, .. } => {
             explain_rejection(transfer, outcome)?
         }
-        Operation::CreateGrant { .. } | Operation::EndGrant(_) => explain_denial(outcome)?,
+        Operation::CreateGrant { .. } | Operation::RenewGrant { .. } | Operation::EndGrant(_) => {
+            explain_denial(outcome)?
+        }
         Operation::OpenAccount if outcome == Outcome::QuotaExceeded => {
             "the member has opened all accounts of its quota".to_owned()
         }

@@ -33,7 +33,8 @@ pub async fn find_paid_command(
     call: &Call,
     timeout: Duration,
 ) -> anyhow::Result<Option<(PendingFile, SavedCall)>> {
-    let (client, directory) = (ledger.client(), session.state_directory.join("pending"));
+    let (client, directory) =
+        (ledger.client(), session.state_directory.profile_directory.join("pending"));
     if !directory.exists() {
         return Ok(None);
     }

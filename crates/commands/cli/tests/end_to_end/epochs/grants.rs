@@ -6,7 +6,11 @@ use serde_json::{Value, json};
 use super::restart::{delete_data_directories, format_config_path, wait_for_height};
 use super::restart_evidence::{complete_restart, start_with_backup};
 use super::restart_key_changes::{CONSENT, lose_later_heights, propose_with_changes_of};
-use super::{CLUSTER, apply_change, audit_ledger, rotate_key, submit_transfer, wait_until_voting};
+use super::{
+    CLUSTER, apply_change, audit_ledger, create_profile, rotate_key, submit_transfer,
+    wait_until_voting,
+};
+use crate::gateway::{CREATE, start_gateway};
 use crate::harness::{Workspace, lock_machine};
 use crate::storage::pruning::start_devnet_with_snapshots;
 
@@ -120,6 +124,55 @@ fn revocation_and_freezing_end_mandates_and_only_a_quorum_ends_a_lock() {
     expect_debit(&workspace, 5, None, "applied");
     expect_lock(&workspace, 6, &locks[1]);
     audit_ledger(&workspace, &devnet, 0);
+}
+
+#[test]
+fn own_profile_lists_a_thiefs_lock_which_takes_no_deposit_until_it_is_renewed() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let devnet = workspace.start_devnet("--accounts 8");
+    let (profile, lock) =
+        (create_profile(&workspace, &devnet, "owner", 1), give_grant(&workspace, 5, true));
+    let expect_listed_lock = |command: &str| {
+        let flags = "--admin-key net/validator-1/admin.key --timeout 300";
+        let output = workspace.run_command(&format!("{command} {profile} {flags}"));
+        assert!(output.stderr.contains(&format!("--end-grant {lock}")), "{}", output.stderr);
+    };
+    expect_listed_lock("revoke-key");
+    expect_listed_lock("rotate-key --key transfer");
+
+    let deposit = format!("transfer {CLUSTER} --from 2 --to 5 --amount 5");
+    let prediction = workspace.expect_json(1, &format!("{deposit} --dry-run"));
+    assert_eq!(prediction["results"][0]["status"], "deposits_suspended");
+    assert_eq!(workspace.expect_json(1, &deposit)["status"], "deposits_suspended");
+    expect_debit(&workspace, 5, Some(&lock), "applied");
+    workspace.expect_json(
+        0,
+        &format!("grant renew {profile} --grant-id {lock} {} --timeout 300", format_expiry(31)),
+    );
+    workspace.expect_json(0, &deposit);
+    audit_ledger(&workspace, &devnet, 0);
+}
+
+#[test]
+fn renewal_of_an_ended_grant_creates_none_and_its_key_outlasts_the_switch_of_rules() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let _devnet = workspace.start_devnet("--accounts 8 --rules-version 2");
+    let (_gateway, caller) = start_gateway(&workspace, CREATE);
+    let create = format!("grant create {CLUSTER} --account 4 --grantee 1 {}", format_expiry(1));
+    let id = workspace.expect_json(0, &create)["grant_id"].as_str().unwrap().to_owned();
+    let renewal =
+        format!("grant renew {CLUSTER} --grant-id {id} {} --key renewal", format_expiry(2));
+    let height = workspace.expect_json(0, &renewal)["height"].take();
+    apply_change(&workspace, "--rules-version 3");
+    assert_eq!(workspace.expect_json(0, &renewal)["height"], height);
+
+    workspace.expect_json(0, &format!("grant end {CLUSTER} --member 1 --grant-id {id}"));
+    let expires_at = Timestamp::now() + SignedDuration::from_hours(1);
+    let body = json!({ "account": 4, "grantee": 1, "expires_at": expires_at, "is_locked": true, "grant_id": id });
+    caller.wait_until_ready();
+    caller.get_json(&format!("/v1/accounts/4?min_height={}", submit_transfer(&workspace, 0, "")));
+    assert_eq!(caller.post_json("/v1/grants", "late", &body)["results"][0]["status"], "no_grant");
+    workspace.expect_json(0, &format!("transfer {CLUSTER} --from 4 --to 0 --amount 1"));
 }
 
 #[test]

@@ -1,5 +1,8 @@
 //! A mirror's answers equal the validators', through kills, damage, seals, lies and restarts of the ledger.
 
+use std::io::{Read, Write};
+use std::net::TcpStream;
+
 use reqwest::blocking::Client;
 use rustix::process::Signal;
 use serde_json::{Value, json};
@@ -224,6 +227,34 @@ fn mirror_moves_aside_the_heights_that_a_restart_discards() {
         assert_eq!(has_discarded_data(&workspace), !lost.is_empty());
         assert!(!mirror.process.read_log().contains("ERROR"), "{}", mirror.process.read_log());
     }
+}
+
+#[test]
+fn mirror_follows_a_restart_while_a_download_is_stalled() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let (mut devnet, _) = start_with_backup(&workspace);
+    let mut mirror = Mirror::start(&workspace, AS_MEMBER);
+    // The statement exceeds the buffers of the socket and the server.
+    workspace.write_file(
+        "rows.csv",
+        format!("offset_ms,from,to,amount\n{}", "0,0,7,1\n".repeat(100_000)),
+    );
+    workspace.expect_json(0, &format!("bench {CLUSTER} --transfers rows.csv"));
+    let height = submit_transfer(&workspace, 0, "");
+    mirror.wait_for_height(height);
+    let mut download = TcpStream::connect(mirror.url.trim_start_matches("http://")).unwrap();
+    let request = "GET /v1/accounts/0/statement?format=csv HTTP/1.1\r\nhost: localhost\r\n\r\n";
+    download.write_all(request.as_bytes()).unwrap();
+    let mut status_line = [0; 12];
+    download.read_exact(&mut status_line).unwrap();
+    assert_eq!(&status_line, b"HTTP/1.1 200");
+
+    restart_ledger(&workspace, &mut devnet, height, &[0, 1, 2, 3]);
+    submit_transfer(&workspace, 0, "");
+    wait_until("the mirror discards the heights", || {
+        assert!(mirror.process.is_running(), "{}", mirror.process.read_log());
+        has_discarded_data(&workspace)
+    });
 }
 
 fn has_discarded_data(workspace: &Workspace) -> bool {

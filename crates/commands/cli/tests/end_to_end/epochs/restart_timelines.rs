@@ -2,12 +2,16 @@
 
 use std::time::Duration;
 
+use rustix::process::Signal;
 use silverbrook_api::ErrorCode;
 use silverbrook_cli_support::keys::{KeyKind, read_key_file};
 use silverbrook_client::{Client, ClientError, DEFAULT_EXPIRY, RequestSigner};
 use silverbrook_types::{Height, KeyDigest, Lane, RequestField, TimelineId, TransferKey};
 
-use super::restart::{format_approval, install_restart, propose_restart};
+use super::restart::{
+    delete_data_directories, format_approval, format_config_path, install_restart,
+    install_restart_with, propose_restart, wait_for_height,
+};
 use super::restart_evidence::{complete_restart, halt_ledger, start_with_backup};
 use super::{CLUSTER, submit_transfer};
 use crate::gateway::{CREATE, RESTART, start_gateway};
@@ -143,4 +147,37 @@ fn idle_ledger_finalizes_a_height_after_its_restart() {
     let (root, url) = (devnet.get_genesis_root(), devnet.get_field(1, "api_url"));
     let audit = format!("audit --genesis-root {root} --url {url} --timeout 300");
     workspace.expect_json(0, &format!("{audit} --min-height {}", restart_height + 1));
+}
+
+#[test]
+fn validator_that_lacks_the_restart_answers_no_search_from_its_discarded_heights() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let (devnet, _) = start_with_backup(&workspace);
+    let height = (0..8).map(|_| submit_transfer(&workspace, 3, "")).max().unwrap();
+    wait_for_height(&workspace, 3, height);
+    devnet.send_signal(3, Signal::STOP);
+    devnet.kill_validators(&[0, 1, 2]);
+    delete_data_directories(&devnet, &[0, 1, 2]);
+    for config in [0, 1, 2].map(format_config_path) {
+        workspace.expect_json(0, &format!("backup restore --config {config} --backup old-backup"));
+    }
+    propose_restart(&workspace, 0);
+    (0..3).for_each(|index| drop(workspace.expect_json(0, &format_approval(index))));
+    let validators = [0, 1, 2].map(|index| {
+        assert!(install_restart_with(&workspace, index, "--without-validator 3"));
+        devnet.start_validator(&workspace, index, &[])
+    });
+    workspace.expect_json(
+        0,
+        &format!("transfer {CLUSTER} --from 3 --to 7 --amount 1 --reference INV-1"),
+    );
+    drop(validators);
+
+    devnet.send_signal(3, Signal::CONT);
+    let search = "feed --cluster net --member 3 --validator 3 --reference INV-1 --timeout 2";
+    wait_until("the validator names the restart that it lacks", || {
+        let output = workspace.run_command(search);
+        assert_ne!(output.code, 0, "{}", output.stdout);
+        output.stderr.contains("lacks the caller's restart")
+    });
 }

@@ -1,6 +1,7 @@
 //! What needs a changed clock: the repair of a ledger time that ran ahead, and the end of a notice period.
 
 use jiff::{SignedDuration, Timestamp};
+use rustix::process::Signal;
 use serde_json::{Value, json};
 use silverbrook_cli_support::keys::{KeyKind, read_key_file};
 use silverbrook_client::{Client, Completion, DEFAULT_EXPIRY, RequestSigner};
@@ -8,7 +9,7 @@ use silverbrook_types::{Operation, TransferKey};
 
 use super::restart::{approve_highest_restart, install_restart};
 use super::{CLUSTER, audit_ledger, rotate_key, submit_transfer, wait_until_voting};
-use crate::gateway::{CREATE, start_gateway};
+use crate::gateway::{COMMAND, CREATE, Caller, RESTART, connect_caller, start_gateway};
 use crate::harness::{BINARY, Devnet, Process, Workspace, lock_machine};
 use crate::system_faults::start_wrapped_validators;
 
@@ -209,5 +210,62 @@ fn member_installs_the_admin_key_that_a_quorum_approved_after_the_notice_period(
     for (epoch, key) in [(2, "admin"), (3, "transfer")] {
         let command = format!("{wrapper} {} {rotate} {key}", env!("CARGO_BIN_EXE_silverbrook"));
         assert_eq!(workspace.start_process(command.split(' ')).expect_json(0)["epoch"], epoch);
+    }
+}
+
+#[test]
+fn time_repair_keeps_a_grants_expiry_and_key_and_moves_a_daily_total() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let devnet = workspace.start_devnet("--accounts 8");
+    let token =
+        workspace.expect_json(0, "token add --tokens tokens.toml --name desk --max-daily-amount 3");
+    let expires_at = Timestamp::from_second(Timestamp::now().as_second() + 36 * 3600).unwrap();
+    let format_grant = |account: u32| {
+        let terms = format!("--account {account} --grantee 0 --expires-at {expires_at}");
+        format!("grant create {CLUSTER} {terms} --key grant-{account}")
+    };
+    let height = workspace.expect_json(0, &format_grant(1))["height"].take();
+    let wrapper = format_clock_wrapper("+1d");
+    let validators = start_wrapped_validators(&workspace, &devnet, |_| wrapper.clone());
+    let command = format!("{wrapper} {} {COMMAND} {CREATE} --tokens tokens.toml", *BINARY);
+    let mut gateway = workspace.start_process(command.split(' '));
+    let pay_key = |mut caller: Caller, key: &str| {
+        caller.token = token["token"].as_str().unwrap().to_owned();
+        caller.wait_until_ready();
+        caller.post_json(
+            "/v1/transfers",
+            key,
+            json!({ "transfers": [{ "from": 0, "to": 1, "amount": "2" }] }),
+        )
+    };
+    let result = pay_key(connect_caller(&workspace, &gateway), "ahead");
+    assert_eq!(result["results"][0]["status"], "applied", "{result}");
+    // The limit counts the call once the cache has it.
+    assert_eq!(pay_key(connect_caller(&workspace, &gateway), "excess")["code"], "limit_exceeded");
+    gateway.send_signal(Signal::TERM);
+    gateway.wait_for_exit();
+    drop(validators);
+
+    approve_highest_restart(&workspace);
+    let _validators = [0, 1, 2, 3].map(|index| {
+        install_restart(&workspace, index);
+        devnet.start_validator(&workspace, index, &[])
+    });
+    (0..4).for_each(|index| wait_until_voting(&workspace, devnet.get_field(index, "api_url")));
+    assert_eq!(workspace.expect_json(0, &format_grant(1))["height"], height);
+    let last_height = workspace.expect_json(0, &format_grant(2))["height"].take();
+    let (_gateway, caller) = start_gateway(&workspace, &format!("{RESTART} --tokens tokens.toml"));
+    assert_eq!(pay_key(caller.clone(), "repaired")["code"], "limit_exceeded");
+    let listed = caller.get_json(&format!("/v1/grants?role=grantee&min_height={last_height}"));
+    let feed = caller.get_json(&format!("/v1/feed?min_height={last_height}"));
+    let created = feed["entries"].as_array().unwrap().iter().filter_map(|entry| entry.get("grant"));
+    let grants = Vec::from_iter(listed["grants"].as_array().unwrap().iter().chain(created));
+    assert_eq!(grants.len(), 4, "{listed} {feed}");
+    for grant in grants {
+        let actual: Timestamp = grant["expires_at"].as_str().unwrap().parse().unwrap();
+        assert!(
+            expires_at.duration_since(actual).abs() < SignedDuration::from_millis(2),
+            "{grant}"
+        );
     }
 }

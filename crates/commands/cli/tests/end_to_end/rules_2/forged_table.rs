@@ -28,10 +28,8 @@ impl Forgery {
         let forge_snapshot = |height| {
             let Snapshot { accounts, quotas, grants, .. } =
                 storage.read_snapshot(height).unwrap()?;
-            let unlock_grant = |&Grant { id, terms }| Grant {
-                id,
-                terms: GrantTerms { is_locked: false, ..terms },
-            };
+            let unlock_grant =
+                |&Grant { id, terms, .. }| Grant::new(id, GrantTerms { is_locked: false, ..terms });
             let grants = grants.iterate_grants().map(unlock_grant).collect_vec();
             let grants = GrantTable::from_grants(&grants).unwrap();
             storage.write_snapshot(height, &quotas, accounts.into_iter(), &grants).unwrap();

@@ -138,6 +138,7 @@ impl Execution {
     ) -> Option<(Consent, bool)> {
         let evidence = self.collect_evidence(member, restart);
         let mut request = ApprovalRequest {
+            known_account_count: 0,
             member,
             consent: Consent::default(),
             may_have_lost_approval: false,
@@ -346,7 +347,15 @@ impl Execution {
         delay_ms: u64,
     ) -> DraftRequest {
         let halt_ms = NOW_MS + DISASTER_INTERVAL_MS * self.ledger.tip.restart_count as u64;
-        DraftRequest { validators, validity_ms: 1, unix_ms: halt_ms + delay_ms }
+        DraftRequest {
+            validators,
+            validity_ms: 1,
+            unix_ms: halt_ms + delay_ms,
+            may_discard_heights: true,
+            account_count: 1,
+            retired_margin: 1,
+            known_account_count: 0,
+        }
     }
 
     /// Continues from the first restart that is installed. Returns whether there is one.

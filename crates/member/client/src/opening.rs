@@ -1,0 +1,82 @@
+//! Opens accounts above the numbers that a restart has retired.
+
+use std::sync::atomic::{AtomicU32, Ordering};
+use std::time::Duration;
+
+use silverbrook_api::{ErrorCode, Problem};
+use silverbrook_types::{AccountId, Height, Operation, Outcome};
+
+use crate::{Client, ClientError, RequestSigner};
+
+/// Members that skip at the same time each open up to this many accounts too many.
+const MAX_SKIPPED_PER_REQUEST: u32 = 250;
+const MAX_LIFETIME: Duration = Duration::from_secs(30);
+
+#[derive(Default)]
+pub(crate) struct OpeningState {
+    known_account_count: AtomicU32,
+    /// The end of the retired numbers, once all of them are open. Held while they are skipped.
+    skipped_end: tokio::sync::Mutex<AccountId>,
+}
+
+impl Client {
+    /// Call it before a request with [`Operation::OpenAccount`], which may otherwise get a number that
+    /// takes no deposits. The circuit assigns numbers in order, so this opens the retired ones that
+    /// remain. They count against the quota of `signer`.
+    pub async fn skip_retired_accounts(
+        &self,
+        signer: &RequestSigner,
+        timeout: Duration,
+    ) -> Result<(), ClientError> {
+        let end = self.epochs().get_latest().descriptor.get_retired_end();
+        let Some(last) = end.0.checked_sub(1).map(AccountId) else { return Ok(()) };
+        let skip_accounts = async {
+            let mut skipped_end = self.shared.opening.skipped_end.lock().await;
+            if *skipped_end == end
+                || self.get_account(last, Height(0), timeout).await?.account().is_some()
+            {
+                *skipped_end = end;
+                return Ok(());
+            }
+            // The first outcome shows how many remain.
+            let mut count = 1;
+            while count > 0 {
+                let signed = signer.sign_request(
+                    vec![Operation::OpenAccount; count as usize],
+                    timeout.min(MAX_LIFETIME),
+                )?;
+                let Some(receipt) = self.resolve_request(signed.into(), timeout).await? else {
+                    continue;
+                };
+                // Without quota, the caller's own request is rejected too.
+                let Some(&Outcome::Opened(id)) = receipt.outcomes().last() else { return Ok(()) };
+                count = last.0.saturating_sub(id.0).min(MAX_SKIPPED_PER_REQUEST);
+            }
+            *skipped_end = end;
+            Ok(())
+        };
+        tokio::time::timeout(timeout, skip_accounts).await.unwrap_or_else(|_| {
+            let detail = format!("the retired accounts below {end} are not all open after {timeout:?}; repeat the call");
+            Err(ClientError::Refused(Problem::new(ErrorCode::NotReady, detail)))
+        })
+    }
+
+    /// One more than the greatest account that [`Self::record_opened_accounts`] has seen. A restart must
+    /// retire its number if it discards the account.
+    pub fn get_known_account_count(&self) -> u32 {
+        self.shared.opening.known_account_count.load(Ordering::Relaxed)
+    }
+
+    pub fn raise_known_account_count(&self, count: u32) {
+        self.shared.opening.known_account_count.fetch_max(count, Ordering::Relaxed);
+    }
+
+    /// Returns whether `outcomes` open an account.
+    pub fn record_opened_accounts(&self, outcomes: &[Outcome]) -> bool {
+        let last_id = outcomes.iter().rev().find_map(|outcome| match outcome {
+            Outcome::Opened(id) => Some(id),
+            _ => None,
+        });
+        last_id.map(|id| self.raise_known_account_count(id.0 + 1)).is_some()
+    }
+}
