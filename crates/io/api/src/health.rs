@@ -53,6 +53,7 @@ pub enum DiagnosisKind {
     PeerBanned,
     PeerPaused,
     AdminKeyNotice,
+    MaintenanceFails,
 }
 
 /// A validator with at least one fault.

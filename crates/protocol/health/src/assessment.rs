@@ -39,6 +39,8 @@ pub struct Observations {
     pub paused: Vec<ValidatorIndex>,
     /// The validators that were seen as two processes.
     pub duplicated: Vec<ValidatorIndex>,
+    /// The tasks of storage maintenance whose last run has failed.
+    pub failing_tasks: Vec<&'static str>,
 }
 
 pub(crate) struct Assessment<'a> {

@@ -151,6 +151,14 @@ impl<'a> Diagnoser<'a> {
             );
             self.add_warning(DiagnosisKind::LowDisk, message);
         }
+        let tasks = &self.assessment.observations.failing_tasks;
+        if !tasks.is_empty() {
+            let message = format!(
+                "Storage maintenance fails: {}. The log has the cause under the task's name.",
+                tasks.join(", ")
+            );
+            self.add_warning(DiagnosisKind::MaintenanceFails, message);
+        }
     }
 
     fn check_quorum(&mut self) {

@@ -114,6 +114,7 @@ impl Cluster {
             banned: list_suspects(suspicion.is_banned),
             paused: list_suspects(suspicion.is_paused),
             duplicated: list_suspects(suspicion.has_duplicate_key),
+            failing_tasks: Vec::new(),
         };
         let mut status = status.clone();
         assess_health(&mut status, &observations, exchange);

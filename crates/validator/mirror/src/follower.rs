@@ -7,9 +7,10 @@ use std::time::{Duration, Instant};
 use crossbeam_channel::{Receiver, Sender, select_biased};
 use rayon::ThreadPool;
 use silverbrook_audit::HistoryVerifier;
+use silverbrook_read_store::maintenance::check_stop;
 use silverbrook_runtime::NodeError;
 use silverbrook_runtime::finalized::{FinalizedEvent, FinalizedHead};
-use silverbrook_storage::{ArchiveReader, StorageError, list_archives};
+use silverbrook_storage::{ArchiveSet, StorageError};
 use silverbrook_sync::{Client, SyncError};
 use silverbrook_types::{Epoch, FinalityHeader, FinalizedBatch, Height};
 use tokio::runtime::Handle;
@@ -26,6 +27,8 @@ const RESPONSE_TIMEOUT: Duration = Duration::from_secs(5);
 const IDLE_INTERVAL: Duration = Duration::from_millis(250);
 /// A round of repair may take this long, and the next starts as long after it.
 const REPAIR_INTERVAL: Duration = Duration::from_secs(2);
+/// Between attempts to read damaged heights from the archives, each of which lists all files.
+const ARCHIVE_REPAIR_INTERVAL: Duration = Duration::from_secs(10);
 
 pub(crate) struct Fetcher {
     pub handles: Arc<Handles>,
@@ -53,13 +56,20 @@ impl Fetcher {
         if let Err(error) = self.read_archives() {
             tracing::warn!(%error, "cannot read the archives, so validators must supply their heights");
         }
-        let mut repair_at = Instant::now();
+        let [mut repair_at, mut archive_repair_at] = [Instant::now(); 2];
         while !handles.supervisor.is_stopping() {
             let mut result = self.fetch_next_heights(&client);
+            if archive_repair_at <= Instant::now() && !handles.storage.list_gaps().is_empty() {
+                if let Err(error) = self.repair_from_archives() {
+                    tracing::warn!(%error, "cannot repair the store from the archives");
+                }
+                archive_repair_at = Instant::now() + ARCHIVE_REPAIR_INTERVAL;
+            }
             if repair_at <= Instant::now() && !handles.storage.list_gaps().is_empty() {
                 result = result.and(repair_history(&client));
                 repair_at = Instant::now() + REPAIR_INTERVAL;
             }
+            handles.progress.set_storage_state(&handles.storage);
             match result {
                 Ok(()) | Err(SyncError::Stopped | SyncError::Interrupted) => {}
                 Err(SyncError::Storage(error)) => return Err(error.into()),
@@ -84,20 +94,27 @@ impl Fetcher {
         let last_epoch = self.handles.epochs.get_latest().epoch();
         // A reader of archives appends their seals to its chain, and a restart may have discarded those.
         let epochs = self.handles.epochs.copy_through(last_epoch);
-        for (path, heights) in list_archives(&self.handles.archive_directory, &epochs)? {
-            if heights.contains(&self.height.next()) {
-                let mut reader = ArchiveReader::open(&path, &epochs)?;
-                reader.skip_below(self.height.next())?;
-                for finalized in reader {
-                    let finalized = finalized?;
-                    if finalized.header().epoch > last_epoch {
-                        return Ok(());
-                    }
-                    self.queue_batch(finalized)?;
-                }
+        let archives = ArchiveSet::list(&self.handles.archive_directory, &epochs)?;
+        let heights = self.height.next().0..u64::MAX;
+        let visited = archives.visit_heights(heights, |_, finalized| {
+            let header = finalized.header();
+            match header.height == self.height.next() && header.epoch <= last_epoch {
+                true => self.queue_batch(finalized),
+                false => Err(SyncError::Interrupted),
             }
+        });
+        match visited {
+            Err(SyncError::Interrupted) => Ok(()),
+            visited => Ok(visited?.and(archives.into_first_defect().map_or(Ok(()), Err))?),
         }
-        Ok(())
+    }
+
+    /// Stores the damaged heights that the archives have.
+    fn repair_from_archives(&self) -> Result<(), StorageError> {
+        let Handles { epochs, storage, supervisor, archive_directory, .. } = &*self.handles;
+        let epochs = epochs.copy_through(epochs.get_latest().epoch());
+        let archives = ArchiveSet::list(archive_directory, &epochs)?;
+        storage.repair_history(&archives, &|_| check_stop(supervisor))
     }
 
     fn fetch_next_heights(&mut self, client: &Client) -> Result<(), SyncError> {

@@ -1,6 +1,7 @@
 //! How far the mirror has followed, and whether that is recent enough to answer reads.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -10,6 +11,7 @@ use silverbrook_api::{ErrorCode, build};
 use silverbrook_read_api::ApiError;
 use silverbrook_runtime::finalized::FinalizedHead;
 use silverbrook_runtime::metrics::Metrics;
+use silverbrook_storage::Storage;
 use silverbrook_types::{EpochHistory, GenesisRoot, Height};
 
 /// A ready mirror has every height that the validators showed at most this long ago.
@@ -31,6 +33,9 @@ struct State {
     samples: VecDeque<(Instant, Height)>,
     last_failure: Option<(Instant, String)>,
     warned_at: Option<Instant>,
+    /// The first heights that the store has lost.
+    gap: Option<Range<Height>>,
+    failing_tasks: Vec<&'static str>,
 }
 
 #[derive(Serialize, utoipa::ToSchema)]
@@ -42,6 +47,8 @@ pub(crate) struct MirrorStatus {
     pub is_ready: bool,
     /// Why the mirror is not ready.
     problem: Option<String>,
+    /// The tasks of storage maintenance whose last run has failed. The log has the cause.
+    failing_tasks: Vec<&'static str>,
     pub heights: MirrorHeights,
     pub finalized_timestamp_ms: u64,
 }
@@ -73,6 +80,16 @@ impl Progress {
         self.state.lock().aggregated_height = height;
     }
 
+    pub fn set_storage_state(&self, storage: &Storage) {
+        let (gap, failing_tasks) =
+            (storage.list_gaps().into_iter().next(), storage.list_failing_tasks());
+        if let Some(gap) = &gap {
+            self.report_failure(describe_gap(gap));
+        }
+        let mut state = self.state.lock();
+        (state.gap, state.failing_tasks) = (gap, failing_tasks);
+    }
+
     pub fn record_sample(&self, asked_at: Instant, height: Height) {
         let samples = &mut self.state.lock().samples;
         samples.retain(|(earlier, _)| asked_at - *earlier < MAX_LAG);
@@ -100,9 +117,15 @@ impl Progress {
         result.map_err(|problem| ApiError::new_retryable(ErrorCode::NotReady, problem))
     }
 
+    /// Also fails during a gap, in which reads of the other heights go on.
+    pub fn check_ready(&self) -> Result<(), ApiError> {
+        let problem = self.state.lock().find_problem();
+        problem.map_or(Ok(()), |problem| Err(ApiError::new_retryable(ErrorCode::NotReady, problem)))
+    }
+
     pub fn build_status(&self) -> MirrorStatus {
         let state = self.state.lock();
-        let problem = state.find_ready_height(Instant::now()).err();
+        let problem = state.find_problem();
         let sampled = state.samples.back().map_or(Height(0), |&(_, height)| height);
         MirrorStatus {
             version: build::VERSION,
@@ -110,6 +133,7 @@ impl Progress {
             epoch: self.epochs.get_latest().epoch().0,
             is_ready: problem.is_none(),
             problem,
+            failing_tasks: state.failing_tasks.clone(),
             heights: MirrorHeights {
                 finalized: state.finalized.height.0,
                 aggregated: state.aggregated_height.0,
@@ -121,6 +145,10 @@ impl Progress {
 }
 
 impl State {
+    fn find_problem(&self) -> Option<String> {
+        self.find_ready_height(Instant::now()).err().or_else(|| self.gap.as_ref().map(describe_gap))
+    }
+
     fn find_ready_height(&self, now: Instant) -> Result<Height, String> {
         let is_recent = |time: Instant| now.saturating_duration_since(time) < MAX_LAG;
         let mut recent = self.samples.iter().filter(|(time, _)| is_recent(*time)).map(|it| it.1);
@@ -140,6 +168,15 @@ impl State {
             None => problem,
         })
     }
+}
+
+fn describe_gap(gap: &Range<Height>) -> String {
+    format!(
+        "the store has lost heights {} to {}; if the validators have pruned them, put archives of them \
+         into the archive directory",
+        gap.start,
+        gap.end.previous()
+    )
 }
 
 #[cfg(test)]

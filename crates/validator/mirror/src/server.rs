@@ -235,5 +235,5 @@ async fn get_readiness(
     State(server): ServerState,
     _: Query<EmptyQuery>,
 ) -> Result<&'static str, ApiError> {
-    server.progress.get_ready_height().map(|_| "ready\n")
+    server.progress.check_ready().map(|()| "ready\n")
 }

@@ -189,6 +189,7 @@ pub(crate) fn collect_observations(handles: &Handles) -> Observations {
         banned: view.status.banned_validators,
         paused,
         duplicated: handles.network.list_duplicated_validators(),
+        failing_tasks: handles.storage.list_failing_tasks(),
     }
 }
 

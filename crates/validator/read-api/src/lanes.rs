@@ -104,8 +104,13 @@ pub(crate) async fn search_payments(
         return Err(ApiError::new(ErrorCode::Malformed, detail));
     }
     api.require_finalized(search.min_height, compute_deadline(query.wait_ms)).await?;
-    let read =
-        api.run_blocking(move |handles| Ok(handles.storage.find_payments(member, &search)?));
+    let read = api.run_blocking(move |handles| {
+        // The heights before the member's admission have no payment, and may be pruned.
+        let admission_height =
+            storage::find_first_member_height(&handles.epochs, member).previous();
+        let search = PaymentSearch { after: search.after.max(admission_height), ..search };
+        Ok(handles.storage.find_payments(member, &search)?)
+    });
     read.await.map(Borsh)
 }
 

@@ -10,8 +10,8 @@ use silverbrook_runtime::NodeError;
 use silverbrook_runtime::metrics::Metrics;
 use silverbrook_runtime::supervisor::{Priority, Supervisor};
 use silverbrook_storage::{
-    Copies, PrunePolicy, Storage, StorageError, adopt_archive_directory, extend_archive_claim,
-    extend_archives, find_archived_opening, prune_history,
+    Copies, PrunePolicy, Storage, StorageError, adopt_archive_directory, check_archives,
+    extend_archive_claim, extend_archives, find_archived_opening, prune_history,
 };
 use silverbrook_types::{EpochHistory, Height, ValidatorIndex};
 
@@ -20,6 +20,9 @@ use crate::{ReadStore, StorageConfig};
 
 const SNAPSHOT_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 const TABLE_INTERVAL: Duration = Duration::from_secs(60);
+const METADATA_INTERVAL: Duration = Duration::from_secs(20);
+/// An archive counts for at most this long after it was read.
+const MAX_ARCHIVE_CHECK_AGE: Duration = Duration::from_hours(28 * 24);
 /// From the end of one scan to the start of the next.
 const SCAN_INTERVAL: Duration = Duration::from_secs(60);
 /// A terabyte takes 35 hours.
@@ -62,8 +65,15 @@ pub fn start_maintenance(handles: &Arc<Handles>) -> Result<(), NodeError> {
     )?;
     let shared = handles.clone();
     spawn_periodic_task(handles, "storage_scan", (SCAN_INTERVAL, never()), move |supervisor| {
-        let repaired = shared.storage.write_epochs(&shared.epochs);
-        scan_storage(&shared.storage, supervisor).and(repaired)
+        scan_storage(&shared.storage, supervisor)
+    })?;
+    let shared = handles.clone();
+    spawn_periodic_task(handles, "metadata_check", (METADATA_INTERVAL, never()), move |_| {
+        shared.storage.write_epochs(&shared.epochs).and(shared.storage.repair_metadata())
+    })?;
+    let shared = handles.clone();
+    spawn_periodic_task(handles, "own_log_check", (METADATA_INTERVAL, never()), move |_| {
+        shared.storage.check_own_log(&shared.epochs)
     })?;
     let shared = handles.clone();
     spawn_periodic_task(handles, "balance_tables", (TABLE_INTERVAL, never()), move |supervisor| {
@@ -84,18 +94,25 @@ pub fn start_maintenance(handles: &Arc<Handles>) -> Result<(), NodeError> {
     let report_stall = move || {
         // The archives of a volume that hangs may be lost.
         storage.set_archive_claim(None);
+        storage.record_task_result::<()>("archiver", &Err(StorageError::StalledArchives));
         failures.inc();
     };
     let worker = ArchiveWorker::start(&handles.supervisor, ARCHIVE_STALL_TIMEOUT, report_stall)?;
     spawn_periodic_task(
         handles,
         "archiver",
-        (interval, handles.archive_requests.clone()),
+        (interval.min(MAX_ARCHIVE_CHECK_AGE), handles.archive_requests.clone()),
         move |_| {
             let archived = archive_history(&shared, &worker, &directory);
-            archived
-                .and(renew_archive_claim(&shared, &worker, &directory))
-                .and(derive_archived_quotas(&shared, &worker, &directory))
+            // Others must not prune on the word of an archivist whose own checks fail.
+            let claimed = match archived {
+                Ok(()) => renew_archive_claim(&shared, &worker, &directory),
+                Err(error) => {
+                    shared.storage.set_archive_claim(None);
+                    Err(error)
+                }
+            };
+            claimed.and(derive_archived_quotas(&shared, &worker, &directory))
         },
     )
 }
@@ -114,9 +131,12 @@ fn spawn_periodic_task(
     task: impl Fn(&Supervisor) -> Result<(), StorageError> + Send + 'static,
 ) -> Result<(), NodeError> {
     let (shared, metrics) = (handles.supervisor.clone(), handles.metrics.clone());
+    let storage = handles.storage.clone();
     handles.supervisor.spawn_thread(name, Priority::Background, move || {
         while !shared.is_stopping() {
-            match task(&shared) {
+            let result = task(&shared);
+            storage.record_task_result(name, &result);
+            match result {
                 Ok(()) | Err(StorageError::Interrupted) => {}
                 Err(error) => {
                     tracing::error!(%error, task = name, "storage maintenance failed");
@@ -166,6 +186,13 @@ fn archive_history(
     let (data_dir, chain, archives) = copy_inputs();
     let exported =
         worker.run_task(move |progress| extend_archives(&data_dir, &chain, &archives, progress));
+    // The next run is one interval later, and no check may expire before it.
+    let max_age = MAX_ARCHIVE_CHECK_AGE.saturating_sub(config.get_archive_interval());
+    let (data_dir, chain, archives) = copy_inputs();
+    let checked = worker.run_task(move |progress| {
+        check_archives(&data_dir, &chain, (&archives, max_age), progress)
+    });
+    let exported = checked.and(exported).inspect_err(|_| handles.storage.set_archive_claim(None));
     let policy = adjust_policy(handles, config.create_prune_policy())?;
     let (data_dir, chain, archives) = copy_inputs();
     let is_mirror = handles.validator.is_none();
@@ -229,6 +256,7 @@ fn prune_attested(handles: &Handles, supervisor: &Supervisor) -> Result<(), Stor
         let progress = |_| check_stop(supervisor);
         let copies = Copies::Attested(attested_height);
         let pruned = prune_history(&handles.data_dir, &chain, copies, policy, &progress)?;
+        handles.storage.record_task_result("pruner", &Ok(()));
         if pruned.pruned_heights > 0 {
             tracing::info!(first_height = %pruned.first_height, %attested_height, "pruned the history that the archivists hold");
         }
@@ -265,6 +293,6 @@ fn derive_archived_quotas(
     Ok(())
 }
 
-pub(crate) fn check_stop(supervisor: &Supervisor) -> ControlFlow<()> {
+pub fn check_stop(supervisor: &Supervisor) -> ControlFlow<()> {
     if supervisor.is_stopping() { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
 }

@@ -290,6 +290,17 @@ impl<'a> ArchiveReader<'a> {
         Ok(())
     }
 
+    /// Reads every batch without verifying its certificate.
+    pub(crate) fn check_checksums(mut self, progress: Progress) -> Result<()> {
+        for height in self.unread.clone().map(Height) {
+            self.read_frame(height)?;
+            if height.0 % VERIFICATION_GROUP_SIZE as u64 == 0 {
+                report_progress(progress, height)?;
+            }
+        }
+        Ok(())
+    }
+
     pub(crate) fn verify_all(mut self, progress: Progress) -> Result<ArchiveSummary> {
         self.try_for_each(|finalized| report_progress(progress, finalized?.header().height))?;
         Ok(self.summary)

@@ -78,6 +78,7 @@ impl VerifiedFile {
 
 /// Verifies the archives in `path` from height 1 up to the first gap. It skips those that an earlier
 /// call has verified, up to the first that is gone, changed, a copy, or partly discarded by a restart.
+/// Only [`check_archives`](crate::check_archives) finds later damage below the file system, so call that first.
 pub fn extend_archive_claim(
     path: &Path,
     epochs: &EpochHistory,

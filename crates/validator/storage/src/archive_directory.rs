@@ -12,10 +12,11 @@ use crate::archive_series::list_archive_paths;
 use crate::disk::Directory;
 use crate::error::tolerate_loss;
 use crate::frame::{is_value_intact, read_value, write_value};
+use crate::outputs::check_first_use;
 use crate::{Result, StorageError};
 
 const MARKER_NAME: &str = ".initialized";
-/// Holds the heights that the directory has had at any export.
+/// Holds the heights that the directory has had at any export, or should have received.
 const MANIFEST_NAME: &str = ".heights";
 
 /// Creates the directory `path` and its marker. Only an operator's explicit command may call it.
@@ -43,20 +44,45 @@ pub fn adopt_archive_directory(path: &Path, genesis_root: GenesisRoot) -> Result
     }
 }
 
-/// Adds `archived`, the present heights of `directory`, to its manifest. Fails if it has lost one below `end`.
+/// Fails if `directory` has no trace of an export, although the data directory `root` has used it.
+pub(crate) fn check_not_absent(root: &Directory, directory: &Directory) -> Result<()> {
+    let names = directory.list()?;
+    if names.iter().any(|name| name == MARKER_NAME || name == MANIFEST_NAME)
+        || !list_archive_paths(directory)?.is_empty()
+    {
+        return Ok(());
+    }
+    check_first_use(root, &directory.path)
+}
+
+/// Adds to the manifest of `directory` its present heights, `archived`, and all that follow the listed
+/// ones below `end`. A height that is pruned before its export thus counts as lost. Returns the manifest.
 pub(crate) fn update_manifest(
     directory: &Directory,
     archived: &RangeSet<u64>,
     end: u64,
-) -> Result<()> {
-    let stored: Vec<Range<u64>> =
-        tolerate_loss(read_value(directory, MANIFEST_NAME))?.unwrap_or_default();
-    let ranges = stored.iter().chain(archived.iter()).filter(|range| !range.is_empty());
-    let listed = Vec::from_iter(RangeSet::from_iter(ranges.cloned()));
-    if listed != stored {
-        write_value(directory, MANIFEST_NAME, &listed)?;
+) -> Result<RangeSet<u64>> {
+    let stored: Option<Vec<Range<u64>>> = tolerate_loss(read_value(directory, MANIFEST_NAME))?;
+    let ranges = stored.iter().flatten().filter(|range| !range.is_empty());
+    let mut listed = RangeSet::from_iter(ranges.cloned());
+    let last_end = listed.last().or(archived.last()).map(|heights| heights.end);
+    listed.extend(last_end.map(|start| start..end).filter(|heights| !heights.is_empty()));
+    listed.extend(archived.iter().cloned());
+    let ranges = Vec::from_iter(listed.iter().cloned());
+    if stored.as_ref() != Some(&ranges) {
+        write_value(directory, MANIFEST_NAME, &ranges)?;
     }
-    let lost = listed.iter().find_map(|range| archived.gaps(range).next());
+    Ok(listed)
+}
+
+/// Fails if `archived` lacks one of the `expected` heights of `directory` below `end`.
+pub(crate) fn check_heights(
+    directory: &Directory,
+    expected: &RangeSet<u64>,
+    archived: &RangeSet<u64>,
+    end: u64,
+) -> Result<()> {
+    let lost = expected.iter().find_map(|range| archived.gaps(range).next());
     lost.filter(|lost| lost.start < end).map_or(Ok(()), |lost| {
         Err(StorageError::LostArchive {
             manifest_path: directory.path.join(MANIFEST_NAME),

@@ -3,41 +3,22 @@
 use std::cmp::Reverse;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
-use std::time::Duration;
 
-use rangemap::RangeSet;
 use serde::Serialize;
 use silverbrook_types::{
     AccountId, ChangeProposal, EpochHistory, FinalizedBatch, Height, RowOutcome,
 };
 
-use crate::archive::{
-    ArchiveFile, RestartOrder, compute_restart_order, report_progress, write_archive,
-};
-use crate::archive_directory::update_manifest;
+use crate::archive::{ArchiveFile, RestartOrder, compute_restart_order, report_progress};
 use crate::backup::check_not_backup;
-use crate::checked_files::CheckedFiles;
-use crate::disk::{Directory, TEMPORARY_SUFFIX, format_range_name, parse_range_name};
-use crate::frame::has_magic;
+use crate::disk::{Directory, parse_range_name};
 use crate::height_log::HeightLog;
 use crate::history::{History, encode_batch, get_last_height};
 use crate::pruning::defer_pruning;
 use crate::storage::PROOFS_NAME;
-use crate::{ArchiveReader, ArchiveSummary, Progress, Result, StorageError};
+use crate::{ArchiveReader, Progress, Result, StorageError};
 
-const EXTENSION: &str = "archive";
-/// A file ends with the first batch that takes it past this size.
-const ARCHIVE_BYTES: usize = 1 << 30;
-/// A temporary file that is unchanged for this long is the remainder of a killed export.
-const MAX_TEMPORARY_AGE: Duration = Duration::from_secs(3600);
-
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
-pub struct ExportSummary {
-    /// The new files.
-    pub archives: Vec<ArchiveSummary>,
-    /// The heights that the directory lacks, because they were pruned before any export to it.
-    pub pruned_heights: u64,
-}
+pub(crate) const EXTENSION: &str = "archive";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 pub struct ImportSummary {
@@ -50,73 +31,30 @@ pub struct ImportSummary {
     pub pruned_gap: Option<(Height, Height)>,
 }
 
-/// Writes the stored heights that no archive in `archive_directory` holds to new files there. It
-/// fails afterwards if a height is missing from both, unless it was pruned before it reached the directory.
-pub fn extend_archives(
-    data_directory: &Path,
-    epochs: &EpochHistory,
-    archive_directory: &Path,
-    progress: Progress,
-) -> Result<ExportSummary> {
-    let history = History::open_read_only(&Directory::new(data_directory, epochs.genesis_root()))?;
-    history.root.check_outside(archive_directory)?;
-    let directory = Directory::new(archive_directory, epochs.genesis_root());
-    directory.create()?;
-    remove_stale_temporaries(&directory)?;
-    history.load_epochs(epochs)?;
-    let archives = list_archives(archive_directory, epochs)?.into_iter();
-    let mut archived: RangeSet<_> = archives.map(|(_, range)| range.start.0..range.end.0).collect();
-    let mut summary = ExportSummary::default();
-    let retained = history.get_retained();
-    for mut unarchived in Vec::from_iter(archived.gaps(&retained)) {
-        while let Some(heights) = take_file_heights(&history, &mut unarchived)? {
-            let mut path = archive_directory.join(format_range_name(&heights, EXTENSION));
-            // An archive of discarded heights keeps its name, and each restart may leave one.
-            while path.exists() {
-                let epoch = epochs.get_epoch_at(Height(heights.end - 1)).epoch();
-                path.set_extension(format!("epoch-{epoch}.{EXTENSION}"));
-            }
-            archived.insert(heights.clone());
-            summary.archives.push(write_archive(&history, epochs, heights, &path, progress)?);
-        }
-    }
-    update_manifest(&directory, &archived, retained.end)?;
-    summary.pruned_heights = archived.gaps(&(1..retained.end)).map(|gap| gap.end - gap.start).sum();
-    let gaps = history.list_gaps_below(get_last_height(&history.list_held()).next().0);
-    match gaps.iter().find_map(|gap| archived.gaps(gap).next()) {
-        Some(missing) => Err(StorageError::Missing { height: Height(missing.start) }),
-        None => history.log.check_tail().map(|()| summary),
-    }
-}
-
-/// Checks the checksum of every batch in the archives of `archive_directory`. It skips the unchanged
-/// files that it has found intact within `max_check_age`.
-pub fn check_archive_checksums(
-    archive_directory: &Path,
-    epochs: &EpochHistory,
-    max_check_age: Duration,
-    progress: Progress,
-) -> Result<()> {
-    let directory = Directory::new(archive_directory, epochs.genesis_root());
-    let checked = CheckedFiles::take_record(&directory, max_check_age)?;
-    let archives = list_archives(archive_directory, epochs)?;
-    for (path, heights) in archives.iter().filter(|(path, _)| !checked.contains(path)) {
-        report_progress(progress, heights.start)?;
-        ArchiveReader::open(path, epochs)?.skip_below(heights.end)?;
-    }
-    checked.write_record(archives.iter().map(|(path, _)| path))
-}
-
 /// The file `path`, or the `*.archive` files of that directory, each with its heights and sorted by
 /// them. They may overlap or leave gaps. Heights that a restart has discarded are left out, whether
 /// `epochs` or one of the archives has that restart.
 pub fn list_archives(path: &Path, epochs: &EpochHistory) -> Result<Vec<(PathBuf, Range<Height>)>> {
+    let mut defects = Vec::new();
+    let archives = list_readable_archives(path, epochs, &mut defects)?;
+    defects.into_iter().next().map_or(Ok(archives), |(_, error)| Err(error))
+}
+
+/// Like [`list_archives`], but it adds each file of a directory whose header is defective to `defects`.
+pub(crate) fn list_readable_archives(
+    path: &Path,
+    epochs: &EpochHistory,
+    defects: &mut Vec<(PathBuf, StorageError)>,
+) -> Result<Vec<(PathBuf, Range<Height>)>> {
     if !path.is_dir() {
         return Ok(vec![(path.to_owned(), ArchiveReader::open(path, epochs)?.get_heights())]);
     }
     let mut files = Vec::new();
     for path in list_archive_paths(&Directory::new(path, epochs.genesis_root()))? {
-        files.push((Reverse(ArchiveFile::open(&path, epochs)?.get_restart_order()), path));
+        match ArchiveFile::open(&path, epochs) {
+            Err(error) if error.is_archive_defect() => defects.push((path, error)),
+            file => files.push((Reverse(file?.get_restart_order()), path)),
+        }
     }
     // All restarts must be known before an archive of the heights that they discarded is read.
     files.sort();
@@ -139,6 +77,12 @@ pub(crate) fn list_archive_paths(directory: &Directory) -> Result<Vec<PathBuf>> 
     Ok(paths.filter(|path| path.extension().is_some_and(|found| found == EXTENSION)).collect())
 }
 
+/// The heights in the name that an export has given to the file at `path`.
+pub(crate) fn parse_archive_name(path: &Path) -> Option<Range<u64>> {
+    let range = path.file_name()?.to_str()?.split('.').next()?;
+    parse_range_name(&format!("{range}.{EXTENSION}"), EXTENSION)
+}
+
 /// The greatest height in `archive_directory` that `restart` omits. `kept_epochs` is the chain that
 /// `restart` ends. The name of an unreadable file stands for its heights.
 pub fn find_omitted_archive_height(
@@ -152,8 +96,7 @@ pub fn find_omitted_archive_height(
         file.and_then(|file| file.find_omitted_height(kept_epochs, restart)).unwrap_or_else(
             |error| {
                 tracing::warn!("only the name of {} shows its heights: {error}", path.display());
-                let range = path.file_name()?.to_str()?.split('.').next()?;
-                let heights = parse_range_name(&format!("{range}.{EXTENSION}"), EXTENSION)?;
+                let heights = parse_archive_name(&path)?;
                 Some(Height(heights.end - 1)).filter(|&height| !restart.keeps_header(height, None))
             },
         )
@@ -299,37 +242,4 @@ pub fn import_archives(
             .then_some((Height(last.start), Height(last.end - 1)))
     });
     Ok(ImportSummary { first_height, imported_heights, pruned_gap })
-}
-
-fn remove_stale_temporaries(directory: &Directory) -> Result<()> {
-    for name in directory.list()? {
-        let path = directory.path.join(&name);
-        if name.starts_with('.')
-            && name.ends_with(TEMPORARY_SUFFIX)
-            && let Ok(modified_at) = path.metadata().and_then(|metadata| metadata.modified())
-            && modified_at.elapsed().is_ok_and(|age| age > MAX_TEMPORARY_AGE)
-            && has_magic(&path).unwrap_or(false)
-        {
-            directory.remove(&name)?;
-        }
-    }
-    Ok(())
-}
-
-/// Takes the first consecutive heights that are stored, up to the size of one file.
-fn take_file_heights(history: &History, heights: &mut Range<u64>) -> Result<Option<Range<u64>>> {
-    let (mut taken, mut byte_count) = (None::<Range<u64>>, 0);
-    while byte_count < ARCHIVE_BYTES
-        && let Some(height) = heights.next()
-    {
-        match history.log.read(height)? {
-            Some(bytes) => {
-                taken.get_or_insert(height..height).end += 1;
-                byte_count += bytes.len();
-            }
-            None if taken.is_some() => break,
-            None => {}
-        }
-    }
-    Ok(taken)
 }

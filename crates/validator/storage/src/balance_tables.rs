@@ -95,7 +95,7 @@ impl Storage {
         if fs4::available_space(path).context("inspect", path)? < min_free_bytes {
             return Ok(false);
         }
-        self.create_subdirectory(&tables.0)?;
+        tables.0.recreate()?;
         let accounts = table.accounts.iter().copied();
         tables.write(table.height, &[], accounts, &GrantTable::default()).map(|()| true)
     }

@@ -82,6 +82,7 @@ impl Storage {
         let mut names = directory.list()?;
         names.retain(|name| name.starts_with(&prefix));
         if names.len() < MAX_EVIDENCE_PER_OFFENDER && !names.contains(&name) {
+            directory.recreate()?;
             write_value(&directory, &name, &(offender, bytes))?;
         }
         Ok(())

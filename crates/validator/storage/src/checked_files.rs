@@ -1,6 +1,6 @@
 //! Remembers which files of a backup or an archive directory were intact, so that an update may skip them.
 //!
-//! Only a run that has found no defect leaves a record. A write changes a file's stamp, so the record
+//! A run records only the files that it has found intact. A write changes a file's stamp, so the record
 //! hides only damage below the file system, and only for its maximum age.
 
 use std::collections::BTreeMap;
@@ -56,6 +56,11 @@ impl CheckedFiles {
             checked_at.abs_diff(started_at_seconds) < max_age.as_secs()
         });
         Ok(Self { directory: directory.clone(), max_age, started_at_seconds, files })
+    }
+
+    /// Makes the next run read every file of `directory`.
+    pub fn remove_record(directory: &Directory) -> Result<()> {
+        directory.remove(RECORD_NAME)
     }
 
     /// Whether `path` has not changed since a recent check.

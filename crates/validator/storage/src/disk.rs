@@ -75,6 +75,11 @@ impl Directory {
         parent.sync()
     }
 
+    /// Creates a deleted subdirectory again, unless its parent is deleted too.
+    pub fn recreate(&self) -> Result<()> {
+        if self.path.parent().is_some_and(Path::is_dir) { self.create() } else { Ok(()) }
+    }
+
     /// Creates the directory if needed, and removes what an interrupted write left in it.
     pub fn prepare(&self) -> Result<()> {
         self.create()?;

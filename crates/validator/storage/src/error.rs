@@ -121,9 +121,9 @@ pub enum StorageError {
     )]
     UninitializedArchiveDirectory { path: PathBuf },
     #[error(
-        "the archives of heights {first_height} to {last_height} are gone, and the validator lacks \
-         them too; put any member's archives of them back. If you have moved them on purpose, delete \
-         {manifest_path}"
+        "the archives of heights {first_height} to {last_height} are gone or were written elsewhere, and \
+         the validator lacks them too; put any member's archives of them into the directory. If you \
+         keep them elsewhere on purpose, delete {manifest_path}"
     )]
     LostArchive { manifest_path: PathBuf, first_height: Height, last_height: Height },
     #[error(
@@ -148,10 +148,26 @@ pub enum StorageError {
     )]
     UnknownOwnMember,
     #[error(
-        "the member's own log still lacks heights {first_height} to {last_height}; repeat the command \
-         with archives that hold them, which any member may supply"
+        "the member's own log lacks heights {first_height} to {last_height}; run `history refill` with \
+         archives that start at height {archive_height} or earlier, which any member may supply"
     )]
-    IncompleteOwnLog { first_height: Height, last_height: Height },
+    IncompleteOwnLog { first_height: Height, last_height: Height, archive_height: Height },
+    #[error(
+        "{path} continues after a restart of the ledger that data_dir lacks; start the validator, and \
+         repeat the command once it has caught up"
+    )]
+    UnknownRestart { path: PathBuf },
+    #[error(
+        "{path} was used before, and is now absent or empty; mount its volume. To start again without \
+         its earlier contents, give --new"
+    )]
+    AbsentOutput { path: PathBuf },
+    #[error(
+        "{cause}. Other archives now hold all its heights, so it is renamed to {}", new_path.display()
+    )]
+    ReplacedArchive { cause: Box<StorageError>, new_path: PathBuf },
+    #[error("the volume of archive_dir makes no progress")]
+    StalledArchives,
     #[error("the operation was interrupted")]
     Interrupted,
     #[error("{path} is not a validator's data directory")]
@@ -169,6 +185,11 @@ impl StorageError {
     pub(crate) fn is_disk_full(&self) -> bool {
         use io::ErrorKind::{QuotaExceeded, StorageFull};
         matches!(self, Self::Io { cause, .. } if matches!(cause.kind(), StorageFull | QuotaExceeded))
+    }
+
+    /// Whether the contents of an archive are wrong, so that another copy may replace it.
+    pub(crate) fn is_archive_defect(&self) -> bool {
+        matches!(self, Self::Archive { .. } | Self::Damaged { .. } | Self::InvalidBatch { .. })
     }
 
     /// Whether a file is absent or fails its checksums, as opposed to a fault of the device or of

@@ -186,7 +186,9 @@ impl FrameReader {
         entries.any(|entry| {
             device.is_some()
                 && get_device(entry.metadata()) == device
-                && has_magic(&entry.path()).unwrap_or(false)
+                && evict_header(&entry.path())
+                    .and_then(|()| has_magic(&entry.path()))
+                    .unwrap_or(false)
         })
     }
 
@@ -337,6 +339,16 @@ pub(crate) fn has_magic(path: &Path) -> io::Result<bool> {
         Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => Ok(false),
         result => result.map(|()| prefix == MAGIC),
     }
+}
+
+/// Makes the next read of the file's header reach the device, and not only the page cache.
+fn evict_header(path: &Path) -> io::Result<()> {
+    let file = File::open(path)?;
+    // A smaller range would keep a large folio that holds the header.
+    #[cfg(target_os = "linux")]
+    rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::DontNeed)?;
+    drop(file);
+    Ok(())
 }
 
 /// Tests make the reads of chosen sectors fail.

@@ -70,7 +70,7 @@ impl Storage {
 
     /// Adds the proof of a finalized height. The caller has verified it.
     pub fn install_proof(&self, height: Height, proof: &SignedProof) -> Result<()> {
-        self.create_subdirectory(&self.store.proofs.directory)?;
+        self.store.proofs.directory.recreate()?;
         let mut copier = self.store.proofs.start_copy();
         copier.append(height.0, &encode(proof))?;
         copier.finish()
@@ -82,7 +82,7 @@ impl Storage {
     }
 
     pub fn stage_history(&self) -> Result<StagedHistory> {
-        self.create_subdirectory(&self.store.history.log.directory)?;
+        self.store.history.log.directory.recreate()?;
         SegmentWriter::create(&self.store.history.log.directory).map(StagedHistory)
     }
 

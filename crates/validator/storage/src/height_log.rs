@@ -251,6 +251,24 @@ impl HeightLog {
         Ok(segments)
     }
 
+    /// Reads the sealed segments that have the only copy of a damaged height again. Returns the heights
+    /// that have become readable.
+    pub fn recheck_damaged_segments(&self) -> Result<RangeSet<u64>> {
+        let (stored, mut recovered) = (self.get_stored(), RangeSet::new());
+        for heights in self.list_segments() {
+            if stored.gaps(&heights).next().is_some() {
+                let damaged = self.find_damage(&heights)?;
+                let mut table = self.table.write();
+                if let Some(known) = table.sealed.get_mut(&(heights.start, heights.end)) {
+                    damaged.gaps(&heights).for_each(|good| recovered.extend(stored.gaps(&good)));
+                    *known = damaged;
+                    table.choose_sources(heights);
+                }
+            }
+        }
+        Ok(recovered)
+    }
+
     /// Treats `heights` of the sealed segments as damaged. It changes no file.
     pub fn exclude_heights(&self, heights: Range<u64>) {
         let mut table = self.table.write();

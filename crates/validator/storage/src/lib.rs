@@ -16,7 +16,9 @@
 mod archive;
 mod archive_claim;
 mod archive_directory;
+mod archive_export;
 mod archive_series;
+mod archive_set;
 mod backup;
 mod balance_tables;
 mod batch_cache;
@@ -26,6 +28,7 @@ mod codec;
 mod disk;
 mod epochs;
 mod error;
+mod failures;
 mod frame;
 mod gaps;
 mod height_log;
@@ -34,6 +37,7 @@ mod history_files;
 mod index;
 mod lanes;
 mod log_copy;
+mod outputs;
 mod own_log;
 mod pruning;
 mod query;
@@ -61,10 +65,12 @@ pub use archive_directory::{
     adopt_archive_directory, check_archive_directory, initialize_archive_directory,
     read_archive_chains,
 };
+pub use archive_export::{ExportSummary, check_archives, extend_archives};
 pub use archive_series::{
-    ExportSummary, ImportSummary, check_archive_checksums, extend_archives, find_archived_opening,
-    find_omitted_archive_height, import_archives, list_archives, search_archives,
+    ImportSummary, find_archived_opening, find_omitted_archive_height, import_archives,
+    list_archives, search_archives,
 };
+pub use archive_set::ArchiveSet;
 pub use backup::{BackupDefect, BackupSummary, create_backup, restore_backup, verify_backup};
 pub use blobs::{read_certified_aggregate, read_evidence_file};
 pub use disk::check_unlocked;
@@ -73,7 +79,8 @@ pub use error::{Result, StorageError};
 pub use history::StagedHistory;
 pub use history_files::HistoryFiles;
 pub use lanes::{CertifiedPage, LaneQuery};
-pub use own_log::{RefillSummary, refill_own_log};
+pub use outputs::forget_output;
+pub use own_log::{RefillSummary, find_first_member_height, refill_own_log};
 pub use pruning::{
     Copies, DEFAULT_MIN_HISTORY_DAYS, PruneLimit, PrunePolicy, PruneSummary, prune_history,
 };

@@ -8,8 +8,10 @@ use serde::Serialize;
 use silverbrook_types::{EpochHistory, Height};
 
 use crate::archive::report_progress;
+use crate::archive_directory::check_not_absent;
 use crate::backup::check_not_backup;
 use crate::blobs::read_aggregate;
+use crate::checked_files::CheckedFiles;
 use crate::disk::Directory;
 use crate::error::tolerate_loss;
 use crate::frame::{read_value, write_value};
@@ -17,7 +19,7 @@ use crate::history::History;
 use crate::own_log::prepare_pruning;
 use crate::retention::RETENTION_NAME;
 use crate::snapshot::{SNAPSHOTS_NAME, Snapshots};
-use crate::{ArchiveReader, Progress, Result, Storage, StorageError, list_archives};
+use crate::{ArchiveReader, ArchiveSet, Progress, Result, Storage, StorageError};
 
 /// Keeps a calendar month readable throughout the next one.
 pub const DEFAULT_MIN_HISTORY_DAYS: u16 = 65;
@@ -110,28 +112,43 @@ pub fn prune_history(
         limits.into_iter().min_by_key(|&(height, _)| height).expect("the array is not empty");
 
     let mut archived = RangeSet::new();
-    let (archives, files) = match copies {
-        Copies::Local(path) | Copies::Mirrored(path) => (Some(path), list_archives(path, epochs)?),
+    let archives = match copies {
+        Copies::Local(path) | Copies::Mirrored(path) => {
+            let directory = Directory::new(path, epochs.genesis_root());
+            if !path.is_file() {
+                check_not_absent(&root, &directory)?;
+            }
+            let mut archives = ArchiveSet::list(path, epochs)?;
+            if let Some((_, error)) = archives.defects.pop() {
+                return Err(error);
+            }
+            for (file, heights) in &archives.files {
+                let prunable = heights.start.max(previous_height).0..heights.end.min(limit).0;
+                // A single file is always checked, because the caller may rely on the result.
+                if archived.gaps(&prunable).next().is_some() || file == path {
+                    verify_archive_of(&history, epochs, file, progress).inspect_err(|error| {
+                        if error.is_archive_defect() && file != path {
+                            // The defect is the error to report, also on a read-only volume.
+                            _ = CheckedFiles::remove_record(&directory);
+                        }
+                    })?;
+                    archived.insert(heights.start.0..heights.end.0);
+                }
+            }
+            Some(archives)
+        }
         Copies::Attested(height) => {
             archived.extend(Some(1..height.next().0).filter(|heights| !heights.is_empty()));
-            (None, Vec::new())
+            None
         }
     };
-    for (path, heights) in files {
-        let prunable = heights.start.max(previous_height).0..heights.end.min(limit).0;
-        // A single file is always checked, because the caller may rely on the result.
-        if archived.gaps(&prunable).next().is_some() || archives.is_some_and(|it| !it.is_dir()) {
-            verify_archive_of(&history, epochs, &path, progress)?;
-            archived.insert(heights.start.0..heights.end.0);
-        }
-    }
     // A backfill may have added heights during the verification.
     let history = History::open_read_only(&root)?;
     let archived_end = find_archived_end(&history, &archived)?;
     let selected_height = limit.min(archived_end).max(history.get_first_height());
     let first_height = match copies {
         Copies::Mirrored(_) => selected_height,
-        _ => prepare_pruning(&history, (epochs, archives), selected_height, progress)?,
+        _ => prepare_pruning(&history, (epochs, archives.as_ref()), selected_height, progress)?,
     };
     if first_height > history.get_first_height() {
         write_retention(&history, first_height)?;
@@ -230,7 +247,7 @@ fn find_first_needed(history: &History) -> Result<Height> {
     let covered_height = aggregate_height.min(history.get_finalized_height());
     let snapshots = Snapshots(history.root.get_child(SNAPSHOTS_NAME));
     for height in snapshots.list()?.into_iter().rev() {
-        if height <= covered_height && snapshots.read(height)?.is_some() {
+        if height <= covered_height && snapshots.read_if_intact(height)?.is_some() {
             return history.find_window_start(height);
         }
     }

@@ -5,7 +5,7 @@
 //! quota. An absent one is derived again, from the index, from archives, or from candidates that are
 //! checked against the certified state root.
 
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use itertools::Itertools;
@@ -38,7 +38,7 @@ impl Storage {
         quotas: &[u32],
     ) -> Result<()> {
         let directory = self.get_quota_directory();
-        self.create_subdirectory(&directory)?;
+        directory.recreate()?;
         let replaced =
             ReplacedQuotas { account_count: accounts.len() as u32, quotas: quotas.into() };
         write_value(&directory, &format_name(header), &replaced).map(drop)
@@ -183,6 +183,15 @@ pub(crate) fn list_quota_files(directory: &Directory) -> Result<Vec<String>> {
     let mut names = directory.list()?;
     names.retain(|name| name.parse::<Digest>().is_ok());
     Ok(names)
+}
+
+/// The files for the seals of `heights`.
+pub(crate) fn list_quota_names(
+    epochs: &EpochHistory,
+    heights: RangeInclusive<Height>,
+) -> Vec<String> {
+    let seals = list_quota_seals(epochs).filter(|seal| heights.contains(&seal.height));
+    seals.map(|seal| format_name(&seal)).collect()
 }
 
 fn list_quota_seals(epochs: &EpochHistory) -> impl Iterator<Item = FinalityHeader> {

@@ -11,7 +11,7 @@ use silverbrook_types::Height;
 use crate::Result;
 use crate::disk::Directory;
 use crate::error::tolerate_loss;
-use crate::frame::{FILE_HEADER_BYTES, FrameReader, read_value, write_value};
+use crate::frame::{FILE_HEADER_BYTES, FrameReader, is_value_intact, read_value, write_value};
 use crate::height_log::HeightLog;
 use crate::history::History;
 
@@ -63,6 +63,17 @@ impl History {
     pub fn mark_unpruned(&self, heights: Range<u64>) -> Result<()> {
         if !heights.is_empty() && self.get_pruned_gaps().overlaps(&heights) {
             self.update_pruned_gaps(|gaps| gaps.remove(heights))?;
+        }
+        Ok(())
+    }
+
+    /// Writes each of both files again that has contents in memory, and is damaged or deleted.
+    pub fn repair_retention(&self) -> Result<()> {
+        if self.get_first_height() > Height(1) && !is_value_intact(&self.root, RETENTION_NAME)? {
+            write_value(&self.root, RETENTION_NAME, &self.get_first_height())?;
+        }
+        if !self.get_pruned_gaps().is_empty() && !is_value_intact(&self.root, PRUNED_GAPS_NAME)? {
+            self.update_pruned_gaps(|_| {})?;
         }
         Ok(())
     }

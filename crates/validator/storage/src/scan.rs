@@ -1,12 +1,14 @@
 //! Finds damage before a reader needs the data, while peers still have a copy.
 
 use std::ops::ControlFlow;
+use std::sync::atomic::Ordering;
 
 use silverbrook_types::Height;
 
-use crate::disk::Directory;
+use crate::frame::{is_value_intact, write_value};
 use crate::height_log::HeightLog;
 use crate::pruning::DAY_MS;
+use crate::storage::MARKER_NAME;
 use crate::voting_log::VotingState;
 use crate::{Result, Storage};
 
@@ -29,14 +31,8 @@ impl Storage {
         let proof_sizes = self.get_unaggregated().map(|at| read_entry(&self.store.proofs, at));
         let heights = (start..retained.end).chain(retained.start..start);
         let batch_sizes = heights.map(|height| -> Result<_> { read_entry(&history.log, height) });
-        let aggregate_size =
-            self.read_aggregate().map(|found| found.map_or(0, |(_, bytes)| bytes.len()));
-        let mut result = self
-            .repair_voting_log()
-            .and(self.remove_damaged_quotas())
-            .and(self.repair_log(&history.log))
-            .and(self.repair_log(&self.store.proofs));
-        for size in itertools::chain!([aggregate_size], snapshot_sizes, proof_sizes, batch_sizes) {
+        let mut result = self.repair_metadata().and(self.recheck_damage());
+        for size in itertools::chain!(snapshot_sizes, proof_sizes, batch_sizes) {
             let byte_count = *size.as_ref().unwrap_or(&0);
             result = result.and(size.map(drop));
             if throttle(byte_count).is_break() {
@@ -46,8 +42,37 @@ impl Storage {
         result
     }
 
+    /// Writes each small file that is damaged or deleted again from memory. It reads no sealed batch, so
+    /// it may run far more often than a scan ends.
+    pub fn repair_metadata(&self) -> Result<()> {
+        let (root, history) = (&self.store.root, &self.store.history);
+        let repair_marker = || match is_value_intact(root, MARKER_NAME)? {
+            true => Ok(()),
+            false => write_value(root, MARKER_NAME, &()).map(drop),
+        };
+        self.repair_voting_log()
+            .and(repair_marker())
+            .and(history.repair_retention())
+            .and(self.read_aggregate().map(drop))
+            .and(self.remove_damaged_quotas())
+            .and(self.repair_log(&history.log))
+            .and(self.repair_log(&self.store.proofs))
+            .and(self.repair_own_log())
+    }
+
+    /// A read error may have ended, and the peers may have pruned those heights.
+    fn recheck_damage(&self) -> Result<()> {
+        let history = &self.store.history;
+        for heights in history.log.recheck_damaged_segments()? {
+            history.mark_unpruned(heights)?;
+            self.store.has_new_history.store(true, Ordering::Relaxed);
+        }
+        self.store.proofs.recheck_damaged_segments()?;
+        self.store.snapshots.restore_quarantined()
+    }
+
     fn repair_log(&self, log: &HeightLog) -> Result<()> {
-        self.create_subdirectory(&log.directory)?;
+        log.directory.recreate()?;
         log.repair_active()
     }
 
@@ -65,11 +90,6 @@ impl Storage {
             }
             result => result,
         }
-    }
-
-    /// A deleted data directory is not created again, because it would lack its lock and its marker.
-    pub(crate) fn create_subdirectory(&self, directory: &Directory) -> Result<()> {
-        if self.store.root.path.is_dir() { directory.create() } else { Ok(()) }
     }
 
     /// Reads without the lock, so that no vote waits. A concurrent append may then look like damage,

@@ -163,7 +163,11 @@ impl Snapshots {
     }
 
     fn read_whole(&self, height: Height) -> Result<Snapshot> {
-        let reader = FrameReader::open(&self.0, &format_name(height))?;
+        self.read_file(&format_name(height), height)
+    }
+
+    fn read_file(&self, name: &str, height: Height) -> Result<Snapshot> {
+        let reader = FrameReader::open(&self.0, name)?;
         let SnapshotChunk { accounts, quotas, grants, .. } =
             read_chunks(&reader, height, 0..u32::MAX)?;
         let grants = GrantTable::from_grants(&grants);
@@ -193,6 +197,17 @@ impl Snapshots {
         let mut replaced = self.list_damaged()?;
         replaced.retain(|damaged| Some(damaged) <= heights.last());
         replaced.into_iter().try_for_each(|height| self.0.remove(&format_damaged_name(height)))
+    }
+
+    /// Renames back each quarantined snapshot that is intact, because its read error has ended.
+    pub fn restore_quarantined(&self) -> Result<()> {
+        for height in self.list_damaged()? {
+            let name = format_damaged_name(height);
+            if tolerate_loss(self.read_file(&name, height))?.is_some() {
+                self.0.rename(&name, &format_name(height))?;
+            }
+        }
+        Ok(())
     }
 
     pub fn remove_damaged(&self) -> Result<()> {

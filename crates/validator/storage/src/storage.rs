@@ -1,5 +1,6 @@
 //! The handle to a data directory: opening it, appending records and reading by height.
 
+use std::collections::BTreeSet;
 use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
@@ -86,6 +87,7 @@ pub(crate) struct Store {
     pub lane_tables: TableCache,
     pub aggregate: AggregateCache,
     pub archive_claim: Mutex<Option<ArchiveClaim>>,
+    pub failing_tasks: Mutex<BTreeSet<&'static str>>,
     pub prunable_gap_height: Mutex<Height>,
     pub voting_log: Mutex<VotingLog>,
     /// Held while the epoch chain is written.
@@ -175,6 +177,7 @@ impl Storage {
             lane_tables: TableCache::default(),
             aggregate: AggregateCache::load(&root)?,
             archive_claim: Mutex::default(),
+            failing_tasks: Mutex::default(),
             prunable_gap_height: Mutex::default(),
             voting_log: Mutex::new(voting_log),
             writing_epochs: Mutex::new(()),
@@ -292,7 +295,7 @@ impl Storage {
         accounts: impl ExactSizeIterator<Item = Account>,
         grants: &GrantTable,
     ) -> Result<()> {
-        self.create_subdirectory(&self.store.snapshots.0)?;
+        self.store.snapshots.0.recreate()?;
         self.store.snapshots.write(height, quotas, accounts, grants)?;
         let _aggregate = self.store.aggregate.value.lock();
         let finalized = self.get_finalized_height();

@@ -49,7 +49,12 @@ impl Workers {
                 if is_stopping.load(Ordering::Relaxed) {
                     return;
                 }
-                delay = match step(&shared, &is_stopping) {
+                let result = step(&shared, &is_stopping);
+                // A step that finds damage fails once, and has it repaired.
+                if result.is_ok() || delay == RETRY_INTERVAL {
+                    shared.record_task_result(name, &result);
+                }
+                delay = match result {
                     Ok(true) => Duration::ZERO,
                     Ok(false) => interval,
                     Err(error) => {

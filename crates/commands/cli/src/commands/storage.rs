@@ -32,7 +32,7 @@ pub enum HistoryArguments {
         #[arg(long, value_name = "H")]
         to_height: Option<Height>,
         #[command(flatten)]
-        recheck: Recheck,
+        update: OutputUpdate,
     },
     /// Check the certificates and requests of archives, and replay them to every state root, offline
     Verify(verify_history::Arguments),
@@ -83,7 +83,7 @@ pub enum BackupArguments {
         #[arg(long, value_name = "DIR")]
         output: PathBuf,
         #[command(flatten)]
-        recheck: Recheck,
+        update: OutputUpdate,
     },
     /// Check that a backup is complete, undamaged and certified. It changes nothing
     Verify {
@@ -111,13 +111,28 @@ pub struct Validator {
 }
 
 #[derive(clap::Args)]
-pub struct Recheck {
+pub struct OutputUpdate {
     /// In the output directory, do not reread unchanged history that a run with this option has found intact within this many days
     #[arg(long, value_name = "DAYS", default_value_t = 0)]
     recheck_days: u16,
+    /// Start again in an output directory that this validator has used before, and that is now absent or empty
+    #[arg(long = "new")]
+    is_new: bool,
 }
 
-impl Recheck {
+impl OutputUpdate {
+    fn forget_output(
+        &self,
+        data_dir: &Path,
+        epochs: &EpochHistory,
+        output: &Path,
+    ) -> Result<(), StorageError> {
+        match self.is_new {
+            true => storage::forget_output(data_dir, epochs.genesis_root(), output),
+            false => Ok(()),
+        }
+    }
+
     fn get_max_age(&self) -> Duration {
         Duration::from_hours(24 * u64::from(self.recheck_days))
     }
@@ -126,7 +141,7 @@ impl Recheck {
 impl HistoryArguments {
     pub fn run(self) -> anyhow::Result<()> {
         match self {
-            Self::Export { validator, output, from_height, to_height, recheck } => {
+            Self::Export { validator, output, from_height, to_height, update } => {
                 let (NodeConfig { data_dir, storage: settings, .. }, epochs) = validator.load()?;
                 let heights = (from_height, to_height);
                 if !output.is_dir() && !output.to_string_lossy().ends_with('/') {
@@ -142,14 +157,16 @@ impl HistoryArguments {
                     if settings.archive_dir.is_some_and(|path| is_same_path(&path, &output)) {
                         storage::adopt_archive_directory(&output, epochs.genesis_root())?;
                     }
-                    let summary = storage::extend_archives(&data_dir, &epochs, &output, progress)?;
-                    storage::check_archive_checksums(
-                        &output,
-                        &epochs,
-                        recheck.get_max_age(),
-                        progress,
-                    )
-                    .map(|()| summary)
+                    update.forget_output(&data_dir, &epochs, &output)?;
+                    let exported = storage::extend_archives(&data_dir, &epochs, &output, progress);
+                    if let Ok(_)
+                    | Err(StorageError::LostArchive { .. } | StorageError::Missing { .. }) =
+                        exported
+                    {
+                        let archives = (output.as_path(), update.get_max_age());
+                        storage::check_archives(&data_dir, &epochs, archives, progress)?;
+                    }
+                    exported
                 })
             }
             Self::Prune { validator, archive, min_age_days } => {
@@ -206,8 +223,9 @@ impl BackupArguments {
         | Self::Restore { validator, .. }) = &self;
         let (NodeConfig { data_dir, .. }, epochs) = validator.load()?;
         let summary = run_with_progress(|progress| match &self {
-            Self::Create { output, recheck, .. } => {
-                storage::create_backup(&data_dir, &epochs, output, recheck.get_max_age())
+            Self::Create { output, update, .. } => {
+                update.forget_output(&data_dir, &epochs, output)?;
+                storage::create_backup(&data_dir, &epochs, output, update.get_max_age())
             }
             Self::Verify { backup, .. } => storage::verify_backup(backup, &epochs, progress),
             Self::Restore { backup, .. } => storage::restore_backup(backup, &epochs, &data_dir),

@@ -17,7 +17,8 @@ use crate::epochs::{ADDRESSES_NAME, EPOCHS_NAME};
 use crate::frame::is_value_intact;
 use crate::height_log::HeightLog;
 use crate::history::{History, count_heights, get_last_height};
-use crate::quotas::{QUOTAS_NAME, list_quota_files};
+use crate::own_log::{MEMBER_NAME, OwnLogCopy};
+use crate::quotas::{QUOTAS_NAME, list_quota_files, list_quota_names};
 use crate::recovery::{find_usable_end, recover_history};
 use crate::retention::{PRUNED_GAPS_NAME, RETENTION_NAME};
 use crate::snapshot::{self, SNAPSHOTS_NAME, Snapshots};
@@ -33,7 +34,7 @@ pub enum BackupDefect {
     #[error("neither its aggregate nor its batch proofs cover heights {} to {}", .0.start, .0.end - 1)]
     MissingProofs(Range<u64>),
     #[error(
-        "the validator's own log has lost the pruned heights {} to {}; run `history refill`",
+        "the member's own log lacks the pruned heights {} to {}; run `history refill` on the validator",
         .0.start, .0.end - 1
     )]
     MissingOwnHeights(Range<u64>),
@@ -57,17 +58,20 @@ pub(super) struct Inspection {
     snapshot: Option<Snapshot>,
     /// The heights that the backup holds, has held, or should have received.
     expected: RangeSet<u64>,
+    own_log: OwnLogCopy,
     damaged_files: Vec<PathBuf>,
 }
 
 impl Inspection {
     /// The log of `history` has recorded all its damage. It must have the heights of `held`, and all
     /// earlier ones that are not pruned.
-    pub fn new(history: History, held: RangeSet<u64>) -> Result<Self> {
+    pub fn new(history: History, held: RangeSet<u64>, own_log: OwnLogCopy) -> Result<Self> {
         let snapshots = Snapshots(history.root.get_child(SNAPSHOTS_NAME));
         let recovered =
             recover_history(&history, snapshots.list()?, |at| snapshots.read_if_intact(at))?;
-        let height = recovered.state.finalized.map_or(Height(0), |last| last.statement.height);
+        let height =
+            recovered.state.finalized.as_ref().map_or(Height(0), |last| last.statement.height);
+        history.set_finalized(recovered.state.finalized.as_ref().map(|last| last.statement));
         let (heights, mut expected) = (1..get_last_height(&held).next().0, held);
         expected.extend(history.list_pruned().gaps(&heights));
         let evidence = history.root.get_child(EVIDENCE_NAME);
@@ -76,7 +80,7 @@ impl Inspection {
         damaged_files.extend(list_damaged_values(&quotas, &list_quota_files(&quotas)?)?);
         damaged_files.extend(list_damaged_values(&history.root, &[AGGREGATE_NAME])?);
         let snapshot = recovered.snapshot;
-        Ok(Self { history, snapshots, height, snapshot, expected, damaged_files })
+        Ok(Self { history, snapshots, height, snapshot, expected, own_log, damaged_files })
     }
 
     /// Also reads every file, and checks the contents against the certificates.
@@ -96,6 +100,7 @@ impl Inspection {
             PRUNED_GAPS_NAME,
             EPOCHS_NAME,
             ADDRESSES_NAME,
+            MEMBER_NAME,
         ];
         let mut damaged_files = list_damaged_values(root, &markers)?;
         for log in [batches, &proofs] {
@@ -112,7 +117,8 @@ impl Inspection {
                 None => Ok(()),
             })?;
         }
-        let mut inspection = Self::new(history, held)?;
+        let own_log = OwnLogCopy::read(root, root, &|_| false)?;
+        let mut inspection = Self::new(history, held, own_log)?;
         let snapshots = &inspection.snapshots;
         for height in snapshots.list()? {
             if snapshots.read_if_intact(height)?.is_none() {
@@ -124,9 +130,27 @@ impl Inspection {
         Ok(inspection)
     }
 
-    pub fn remove_obsolete_snapshots(&self) -> Result<()> {
-        let aggregate_height = read_aggregate_height(&self.history.root)?;
-        self.snapshots.remove_obsolete(aggregate_height.unwrap_or_default(), self.height)
+    /// Removes the obsolete snapshots, and the damaged segments of the own log that others replace.
+    pub fn remove_obsolete_files(&mut self, epochs: &EpochHistory) -> Result<()> {
+        self.own_log.repair_segments(&self.history, epochs)?;
+        // An aggregate that cannot be read now, or that no start reaches, may need any snapshot later.
+        match read_aggregate_height(&self.history.root)? {
+            Some(height) if height <= self.height => {
+                self.snapshots.remove_obsolete(height, self.height)
+            }
+            None if !self.history.root.path.join(AGGREGATE_NAME).exists() => {
+                self.snapshots.remove_obsolete(Height(0), self.height)
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// The files of quotas that a validator could not derive from this history. A start writes those of
+    /// the seals after its snapshot.
+    pub fn list_required_quotas(&self, epochs: &EpochHistory) -> Vec<String> {
+        let first_unpruned = self.history.find_first_unpruned();
+        let snapshot = self.snapshot.as_ref().filter(|_| first_unpruned > Height(1));
+        list_quota_names(epochs, first_unpruned.next()..=snapshot.map_or(Height(0), |it| it.height))
     }
 
     /// Only the heights that an interrupted update has added may rely on being proved again.
@@ -193,6 +217,7 @@ impl Inspection {
             unusable.map(BackupDefect::UnusableHeight),
             last.filter(|last| last.epoch > latest_epoch)
                 .map(|_| BackupDefect::MissingSeal(latest_epoch)),
+            self.own_log.list_defects(&self.history, epochs)?,
             self.damaged_files.iter().cloned().map(BackupDefect::DamagedFile),
             file_defects,
         );
@@ -201,8 +226,7 @@ impl Inspection {
 
     fn list_unproved(&self, proved_height: Height) -> Result<Vec<Range<u64>>> {
         let root = &self.history.root;
-        let aggregate_height = read_aggregate_height(root)?
-            .filter(|&height| height <= self.history.find_stored_below(Height(u64::MAX)));
+        let aggregate_height = read_aggregate_height(root)?.filter(|&height| height <= self.height);
         let unaggregated = aggregate_height.unwrap_or_default().next().0..self.height.next().0;
         let proofs = HeightLog::open_read_only(root.get_child(PROOFS_NAME))?.get_stored();
         let (batches, snapshots) = (self.history.log.get_stored(), self.snapshots.list()?);

@@ -8,6 +8,7 @@ use std::path::{Path, PathBuf};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use super::merge::copy_file;
 use super::{BACKUP_NAME, BackupDefect, BackupState, HEIGHTS_NAME, read_backup_state};
 use crate::Result;
 use crate::blobs::{AGGREGATE_NAME, EVIDENCE_NAME};
@@ -17,7 +18,7 @@ use crate::epochs::{ADDRESSES_NAME, EPOCHS_NAME};
 use crate::error::{IoContext, tolerate_loss};
 use crate::frame::{is_value_intact, read_value, write_value};
 use crate::history::HISTORY_NAME;
-use crate::own_log::{OWN_LOG_NAME, is_damaged_segment};
+use crate::own_log::{MEMBER_NAME, OWN_LOG_NAME};
 use crate::quotas::QUOTAS_NAME;
 use crate::retention::{PRUNED_GAPS_NAME, RETENTION_NAME};
 use crate::snapshot::{DAMAGED_SUFFIX, SNAPSHOTS_NAME};
@@ -28,19 +29,20 @@ const MANIFEST_NAME: &str = "manifest";
 const PENDING_UPDATE_NAME: &str = "update.pending";
 
 /// The files and subdirectories that a manifest covers.
-const CONTENTS: [(&str, Lifetime); 13] = [
+const CONTENTS: [(&str, Lifetime); 14] = [
     (MARKER_NAME, Lifetime::Rewritten),
     (HEIGHTS_NAME, Lifetime::Rewritten),
     (RETENTION_NAME, Lifetime::Rewritten),
     (PRUNED_GAPS_NAME, Lifetime::Rewritten),
     (EPOCHS_NAME, Lifetime::Rewritten),
     (HISTORY_NAME, Lifetime::Rewritten),
+    (MEMBER_NAME, Lifetime::Rewritten),
+    (OWN_LOG_NAME, Lifetime::Removable),
     (ADDRESSES_NAME, Lifetime::Removable),
     (AGGREGATE_NAME, Lifetime::Removable),
     (PROOFS_NAME, Lifetime::Removable),
     (SNAPSHOTS_NAME, Lifetime::Removable),
     (EVIDENCE_NAME, Lifetime::Permanent),
-    (OWN_LOG_NAME, Lifetime::Permanent),
     (QUOTAS_NAME, Lifetime::Permanent),
 ];
 
@@ -72,35 +74,28 @@ impl Manifest {
         Self(self.0.extract_if(.., |path, _| checked.contains(&backup.path.join(path))).collect())
     }
 
-    /// Lists each damaged own-log segment of `backup` that is neither listed nor in `checked`, with a
-    /// digest that no file has. The update would otherwise record its damaged contents as correct.
-    pub fn add_damaged_segments(
-        &mut self,
-        backup: &Directory,
-        checked: &CheckedFiles,
-    ) -> Result<()> {
-        for path in list_paths(backup, OWN_LOG_NAME)? {
-            let is_known = self.0.contains_key(&path) || checked.contains(&backup.path.join(&path));
-            if !is_known && is_damaged_segment(backup, &path)? {
-                self.0.insert(path, Default::default());
-            }
+    /// Lists each of the quota files `names` that `backup` lacks, with a digest that no file has.
+    pub fn add_absent_quotas(&mut self, backup: &Directory, names: Vec<String>) -> Result<()> {
+        let present = backup.get_child(QUOTAS_NAME).list()?;
+        for name in names.into_iter().filter(|name| !present.contains(name)) {
+            self.0.entry(format!("{QUOTAS_NAME}/{name}")).or_default();
         }
         Ok(())
     }
 
-    /// Deletes each permanent file of `backup` that has changed and is intact in `source`, so that the
-    /// update copies it again. Returns the permanent files that `source` cannot supply.
-    pub fn prepare_repair(self, source: &Directory, backup: &Directory) -> Result<Self> {
+    /// Replaces each permanent file of `backup` that has changed and is intact in `source`. Returns the
+    /// permanent files that `source` cannot supply.
+    pub fn repair_permanent_files(self, source: &Directory, backup: &Directory) -> Result<Self> {
         let mut irreplaceable = Self::default();
         for (path, digest) in self.select_files(|lifetime| lifetime == Lifetime::Permanent).0 {
             if !is_value_intact(source, &path)? {
                 irreplaceable.0.insert(path, digest);
-            } else if compute_digest(&backup.path.join(&path)).ok() != Some(digest) {
-                // The backup may have the only copy of a page that is damaged in `source`.
-                match is_damaged_segment(source, &path)? {
-                    true => _ = irreplaceable.0.insert(path, digest),
-                    false => backup.remove(&path)?,
-                }
+            } else if compute_digest(&backup.path.join(&path)).ok() != Some(digest)
+                && let Some((directory_name, name)) = path.split_once('/')
+            {
+                let [source, backup] = [source, backup].map(|it| it.get_child(directory_name));
+                backup.create()?;
+                copy_file(&source, &backup, name)?;
             }
         }
         Ok(irreplaceable)
@@ -130,9 +125,15 @@ impl Manifest {
         backup.sync().map(|()| defects)
     }
 
-    /// The lost files that no height, proof or snapshot of a restored directory would show.
-    pub fn compare_permanent_files(self, backup: &Directory) -> Vec<BackupDefect> {
-        self.select_files(|lifetime| lifetime == Lifetime::Permanent).compare_files(backup)
+    /// The files of `backup` that `restored` lacks, and that no height, proof or snapshot would show.
+    pub fn compare_permanent_files(
+        self,
+        backup: &Directory,
+        restored: &Directory,
+    ) -> Vec<BackupDefect> {
+        let permanent = self.select_files(|lifetime| lifetime == Lifetime::Permanent);
+        let defects = permanent.compare_files(backup);
+        if defects.is_empty() { permanent.compare_files(restored) } else { defects }
     }
 
     fn select_files(mut self, is_selected: impl Fn(Lifetime) -> bool) -> Self {
@@ -208,13 +209,19 @@ fn find_lifetime(path: &str) -> Option<Lifetime> {
 /// The file `name` if it exists, or the files of that subdirectory. Omits quarantined snapshots, and
 /// the hidden files that other programs leave.
 fn list_paths(backup: &Directory, name: &str) -> Result<Vec<String>> {
-    if backup.path.join(name).is_file() {
+    if is_file(&backup.path.join(name))? {
         return Ok(vec![name.to_owned()]);
     }
     let names = backup.get_child(name).list()?.into_iter();
     let names = names.filter(|name| !name.starts_with('.') && !name.ends_with(DAMAGED_SUFFIX));
     let paths = names.map(|file_name| format!("{name}/{file_name}"));
-    Ok(paths.filter(|path| backup.path.join(path).is_file()).collect())
+    let select_file = |path: String| Ok(is_file(&backup.path.join(&path))?.then_some(path));
+    paths.map(select_file).filter_map(Result::transpose).collect()
+}
+
+/// Unlike [`Path::is_file`], it does not take an error for absence.
+fn is_file(path: &Path) -> Result<bool> {
+    Ok(tolerate_loss(path.metadata().context("inspect", path))?.is_some_and(|it| it.is_file()))
 }
 
 fn describe_loss(path: &Path) -> BackupDefect {

@@ -2,13 +2,14 @@
 //! intact file but an older aggregate.
 //!
 //! The target is usable after every step. Snapshots, proofs and seals come first, and have no effect
-//! above its history. The aggregate follows the history that it covers, and deletions come last.
+//! above its history. The aggregate follows once a start reaches its height, and deletions come last.
 
 use std::fs::File;
 use std::io;
 use std::path::Path;
 
 use itertools::Itertools;
+use rangemap::RangeSet;
 use silverbrook_types::{CertifiedSeal, EpochHistory, Height};
 
 use super::list_held_heights;
@@ -24,6 +25,7 @@ use crate::height_log::HeightLog;
 use crate::history::{HISTORY_NAME, History, get_last_height};
 use crate::own_log::merge_own_log;
 use crate::quotas::{QUOTAS_NAME, list_quota_files};
+use crate::recovery::recover_history;
 use crate::retention::write_pruned_heights;
 use crate::snapshot::{self, SNAPSHOTS_NAME, Snapshots};
 use crate::storage::{MARKER_NAME, PROOFS_NAME};
@@ -50,9 +52,10 @@ pub(super) fn merge_state(
     if !is_value_intact(target, MARKER_NAME)? {
         write_value(target, MARKER_NAME, &())?;
     }
-    let mut copied_bytes = merge_files(source, target, EVIDENCE_NAME, list_evidence_files)?
-        + merge_files(source, target, QUOTAS_NAME, list_quota_files)?
-        + merge_snapshots(source, target)?;
+    // A validator writes the quotas of a seal before a later snapshot.
+    let mut copied_bytes = merge_snapshots(source, target)?
+        + merge_files(source, target, EVIDENCE_NAME, list_evidence_files)?
+        + merge_files(source, target, QUOTAS_NAME, list_quota_files)?;
     if is_value_intact(source, ADDRESSES_NAME)? {
         copied_bytes += copy_file(source, target, ADDRESSES_NAME)?;
     } else if !is_value_intact(target, ADDRESSES_NAME)? {
@@ -73,17 +76,34 @@ pub(super) fn merge_state(
     history.load_epochs(epochs)?;
     copied_bytes += write_seals(target, epochs.list_all_seals(), last_height)?;
     copied_bytes += merged.log.merge_from(&history.log, end.0, is_checked)?;
-    merge_pruned_heights(&history, &merged, last_height)?;
+    let pruned = merge_pruned_heights(&history, &merged, last_height)?;
     // After the pruned heights were read, because a prune writes their pages first.
-    copied_bytes += merge_own_log(source, target, last_height)?;
+    copied_bytes += merge_own_log(source, target, last_height, is_checked)?;
+    write_pruned_heights(target, &pruned)?;
+    let merged = History::new(target, merged.log)?;
+    let start_height = find_start_height(&merged, epochs)?;
     let previous_height = read_aggregate_height(target)?;
-    let is_useful = |&(height, _): &_| previous_height < Some(height) && height <= last_height;
+    // An aggregate that no start reaches becomes usable with the missing batches, but replaces none.
+    let max_height = match target.list()?.iter().any(|name| name == AGGREGATE_NAME) {
+        true => start_height,
+        false => last_height,
+    };
+    let is_useful = |&(height, _): &_| previous_height < Some(height) && height <= max_height;
     if let Some(aggregate) = aggregate.filter(is_useful) {
         copied_bytes += write_value(target, AGGREGATE_NAME, &aggregate)?.get_length();
     }
-    remove_obsolete_proofs(target, &proofs, &source_proofs)?;
+    remove_obsolete_proofs(target, start_height, &proofs, &source_proofs)?;
     remove_state_above(target, last_height)?;
-    Ok(MergeResult { source: history, target: History::new(target, merged.log)?, copied_bytes })
+    Ok(MergeResult { source: history, target: merged, copied_bytes })
+}
+
+/// The height from which a validator would start on `history`, or 0 if `epochs` lacks one of its seals.
+fn find_start_height(history: &History, epochs: &EpochHistory) -> Result<Height> {
+    let snapshots = Snapshots(history.root.get_child(SNAPSHOTS_NAME));
+    let recovered = recover_history(history, snapshots.list()?, |at| snapshots.read_if_intact(at))?;
+    let header = recovered.state.finalized.map(|last| last.statement);
+    let header = header.filter(|header| header.epoch <= epochs.get_latest().epoch());
+    Ok(header.map_or(Height(0), |header| header.height))
 }
 
 /// Removes what an interrupted update has copied ahead of its batches. After a restart of the ledger,
@@ -100,7 +120,12 @@ pub(super) fn remove_state_above(root: &Directory, last_height: Height) -> Resul
     if read_aggregate_height(root)? > Some(last_height) {
         root.remove(AGGREGATE_NAME)?;
     }
-    write_seals(root, read_seals(root)?, last_height).map(drop)
+    // A chain that cannot be read now must stay as it is.
+    let seals = read_seals(root)?;
+    if seals.last().is_some_and(|link| link.header().height > last_height) {
+        write_seals(root, seals, last_height)?;
+    }
+    Ok(())
 }
 
 /// Stores those of `seals` that are at most at `last_height`. Returns the number of bytes written.
@@ -119,6 +144,7 @@ fn write_seals(
 fn merge_snapshots(source: &Directory, target: &Directory) -> Result<u64> {
     let [source, target] = [source, target].map(|root| Snapshots(root.get_child(SNAPSHOTS_NAME)));
     let mut copied_bytes = 0;
+    target.restore_quarantined()?;
     // Reading a damaged snapshot of `target` quarantines it, even if `source` has no replacement.
     for height in source.list()?.into_iter().chain(target.list()?).unique() {
         if target.read(height)?.is_none() && source.read_if_intact(height)?.is_some() {
@@ -146,8 +172,14 @@ fn merge_files(
 }
 
 /// The aggregate replaces the proofs that it covers, so those are kept only while `source` has them.
-fn remove_obsolete_proofs(root: &Directory, proofs: &HeightLog, source: &HeightLog) -> Result<()> {
-    let first_uncovered = read_aggregate_height(root)?.unwrap_or_default().next().0;
+fn remove_obsolete_proofs(
+    root: &Directory,
+    start_height: Height,
+    proofs: &HeightLog,
+    source: &HeightLog,
+) -> Result<()> {
+    let aggregate_height = read_aggregate_height(root)?.filter(|&height| height <= start_height);
+    let first_uncovered = aggregate_height.unwrap_or_default().next().0;
     let first_stored = source.get_stored().first().map_or(u64::MAX, |heights| heights.start);
     proofs.remove_below(first_uncovered.min(first_stored))?;
     // The merge has repaired each segment whose entries all have an intact copy.
@@ -158,17 +190,21 @@ fn remove_obsolete_proofs(root: &Directory, proofs: &HeightLog, source: &HeightL
 }
 
 /// A height that a backup has ever held does not count as pruned.
-fn merge_pruned_heights(source: &History, target: &History, last_height: Height) -> Result<()> {
+fn merge_pruned_heights(
+    source: &History,
+    target: &History,
+    last_height: Height,
+) -> Result<RangeSet<u64>> {
     source.reload_retention()?;
     let mut pruned = &source.list_pruned() | &target.list_pruned();
     let held = &super::read_recorded_heights(&source.root)? | &list_held_heights(target)?;
     held.into_iter().for_each(|heights| pruned.remove(heights));
     pruned.remove(last_height.next().0..u64::MAX);
-    write_pruned_heights(&target.root, &pruned)
+    Ok(pruned)
 }
 
 /// Copies the file atomically, if it exists. Returns its length.
-fn copy_file(source: &Directory, target: &Directory, name: &str) -> Result<u64> {
+pub(super) fn copy_file(source: &Directory, target: &Directory, name: &str) -> Result<u64> {
     let (source_path, target_path) = (source.path.join(name), target.path.join(name));
     let input = tolerate_loss(File::open(&source_path).context("open", &source_path))?;
     let Some(mut input) = input else { return Ok(0) };

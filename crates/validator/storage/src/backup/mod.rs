@@ -27,12 +27,13 @@ use self::manifest::{Manifest, list_file_defects, list_history_files, start_upda
 use self::merge::{merge_state, remove_state_above};
 use crate::blobs::read_aggregate_height;
 use crate::checked_files::CheckedFiles;
-use crate::disk::{Directory, DirectoryLock};
+use crate::disk::{Directory, DirectoryLock, TEMPORARY_SUFFIX};
 use crate::epochs::read_seals;
 use crate::error::tolerate_loss;
 use crate::frame::{has_magic, read_value, write_value};
 use crate::history::{History, get_last_height};
-use crate::own_log::list_lost_heights;
+use crate::outputs::{check_first_use, record_output};
+use crate::own_log::{MEMBER_NAME, OWN_INDEX_NAME, OwnLogCopy, read_member};
 use crate::pruning::defer_pruning;
 use crate::restart::remove_superseded_restart;
 use crate::storage::{MARKER_NAME, check_unused};
@@ -80,22 +81,27 @@ pub fn create_backup(
     let history = History::open_read_only(&source)?;
     source.check_outside(backup_directory)?;
     let target = Directory::new(backup_directory, genesis_root);
-    target.create()?;
     if !is_backup(&target) {
-        if target.list()?.iter().any(|name| name != "lost+found") {
+        let is_temporary = |name: &str| name.starts_with('.') && name.ends_with(TEMPORARY_SUFFIX);
+        if target.list()?.iter().any(|name| name != "lost+found" && !is_temporary(name)) {
             return Err(StorageError::OutputExists { path: target.path });
         }
+        check_first_use(&source, backup_directory)?;
+        target.create()?;
         write_value(&target, BACKUP_NAME, &BackupState::Incomplete)?;
     }
     // Refuses the backup of another ledger.
     let is_update = read_backup_state(&target)? != Some(BackupState::Incomplete);
     let _lock = target.lock()?;
     start_update(&target, || prepare_update(&history, &target, epochs))?;
+    record_output(&source, backup_directory);
+    if is_update {
+        check_seals(&history, &target, epochs)?;
+    }
     let checked = CheckedFiles::take_record(&target, max_check_age)?;
     let mut manifest = Manifest::read(&target)?.unwrap_or_default();
     let known = manifest.take_checked(&target, &checked);
-    manifest.add_damaged_segments(&target, &checked)?;
-    let irreplaceable = manifest.prepare_repair(&source, &target)?;
+    let mut irreplaceable = manifest.repair_permanent_files(&source, &target)?;
 
     let is_checked = |path: &Path| checked.contains(path);
     let merged = merge_state(&source, &target, epochs, History::open_read_only, &is_checked)?;
@@ -108,14 +114,42 @@ pub fn create_backup(
     // update only fails, because the earlier backup must stay valid.
     let recorded = if is_update { &held } else { &expected };
     write_value(&target, HEIGHTS_NAME, &recorded.iter().collect_vec())?;
-    let lost = list_lost_heights(&source, &target, &merged.target.list_pruned())?;
-    let inspection = Inspection::new(merged.target, expected)?;
-    inspection.remove_obsolete_snapshots()?;
+    let member_defect = copy_member(&source, &target)?;
+    let own_log = OwnLogCopy::read(&target, &target, &is_checked)?;
+    let mut inspection = Inspection::new(merged.target, expected, own_log)?;
+    inspection.remove_obsolete_files(epochs)?;
+    irreplaceable.add_absent_quotas(&target, inspection.list_required_quotas(epochs))?;
     let mut file_defects = irreplaceable.write_with_current_files(&target, (&known, &checked))?;
-    file_defects.extend(lost.into_iter().map(BackupDefect::MissingOwnHeights));
+    file_defects.extend(member_defect);
     inspection.check_backup(epochs, file_defects)?;
     checked.write_record(list_history_files(&target)?.iter())?;
     merged.source.log.check_tail().map(|()| inspection.summarize(merged.copied_bytes))
+}
+
+/// Fails if neither `source` nor `backup` has a seal that the newest batch follows. No restart accepts a
+/// backup with such a batch. `epochs` has the seals of both.
+fn check_seals(source: &History, backup: &Directory, epochs: &EpochHistory) -> Result<()> {
+    source.load_epochs(epochs)?;
+    let epoch = epochs.get_latest().epoch();
+    if source.get_finalized().is_some_and(|last| last.epoch > epoch) {
+        let defects = vec![BackupDefect::MissingSeal(epoch)];
+        return Err(StorageError::Backup { path: backup.path.clone(), defects });
+    }
+    Ok(())
+}
+
+/// Records whose own log `backup` must hold. Returns a defect if `source` has lost that file.
+fn copy_member(source: &Directory, backup: &Directory) -> Result<Option<BackupDefect>> {
+    match [read_member(source)?, read_member(backup)?] {
+        [Some(member), stored] if stored != Some(member) => {
+            write_value(backup, MEMBER_NAME, &member).map(|_| None)
+        }
+        // The index shows that a validator with an own log has run in `source`.
+        [None, None] if source.list()?.iter().any(|name| name == OWN_INDEX_NAME) => {
+            Ok(Some(BackupDefect::MissingFile(source.path.join(MEMBER_NAME))))
+        }
+        _ => Ok(None),
+    }
 }
 
 /// Checks every file of a backup against its manifest, each batch against its certificate, and the snapshot from which
@@ -146,8 +180,12 @@ pub fn restore_backup(
     let _lock = start_restore(&source, &target, epochs)?;
     let merged = merge_state(&source, &target, epochs, open_usable_history, &|_| false)?;
     defer_pruning(&target)?;
-    let inspection = Inspection::new(merged.target, list_expected_heights(&merged.source)?)?;
-    let lost_files = Manifest::read(&source)?.unwrap_or_default().compare_permanent_files(&source);
+    // The copy gets no member, because another member's validator may start in it.
+    let own_log = OwnLogCopy::read(&target, &source, &|_| false)?;
+    let inspection =
+        Inspection::new(merged.target, list_expected_heights(&merged.source)?, own_log)?;
+    let manifest = Manifest::read(&source)?.unwrap_or_default();
+    let lost_files = manifest.compare_permanent_files(&source, &target);
     let result = inspection.check_restored(epochs, lost_files);
     target.remove(PENDING_RESTORE_NAME)?;
     target.sync()?;

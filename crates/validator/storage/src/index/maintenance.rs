@@ -60,6 +60,7 @@ impl Index {
     /// Does the cheapest merge of adjacent runs that is worthwhile. Returns whether there was one.
     pub fn merge_runs(&self, is_stopping: &AtomicBool) -> Result<bool> {
         let runs = self.select_parts(|part| matches!(part.source, Source::Run(_)));
+        self.directory.recreate()?;
         let path = &self.directory.path;
         // A merge must not be what fills the disk.
         let max_bytes = MAX_RUN_BYTES.min(fs4::available_space(path).context("inspect", path)? / 4);

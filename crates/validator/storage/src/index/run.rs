@@ -170,6 +170,7 @@ impl RunWriter {
         heights: Range<u64>,
         first_timestamp_ms: u64,
     ) -> Result<Self> {
+        directory.recreate()?;
         Ok(Self {
             directory: directory.clone(),
             file: FrameWriter::create(directory)?,

@@ -3,9 +3,10 @@
 use std::ops::Range;
 use std::path::Path;
 
+use rangemap::RangeSet;
 use serde::Serialize;
 use silverbrook_types::{
-    AccountOwners, EpochHistory, FinalityHeader, Height, MAX_CHECKPOINT_DISTANCE,
+    AccountOwners, EpochHistory, FinalityHeader, Height, MAX_CHECKPOINT_DISTANCE, MemberIndex,
 };
 
 use super::OwnLog;
@@ -15,15 +16,15 @@ use crate::backup::check_not_backup;
 use crate::disk::Directory;
 use crate::history::{History, count_heights};
 use crate::snapshot::{SNAPSHOTS_NAME, Snapshots};
-use crate::{ArchiveReader, Progress, Result, StorageError, list_archives};
+use crate::{ArchiveSet, Progress, Result, StorageError};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 pub struct RefillSummary {
     pub refilled_heights: u64,
 }
 
-/// Adds to the own log the pruned heights that it lacks and `archives` hold. `archives` is a file or a
-/// directory. Fails afterwards if the log still lacks one.
+/// Adds to the own log the heights that it lacks, that the history cannot supply, and that `archives`
+/// hold. `archives` is a file or a directory. Fails afterwards if the log still lacks one.
 pub fn refill_own_log(
     data_directory: &Path,
     epochs: &EpochHistory,
@@ -35,17 +36,51 @@ pub fn refill_own_log(
     let history = History::open_read_only(&root)?;
     history.load_epochs(epochs)?;
     let log = OwnLog::open(&history)?.ok_or(StorageError::UnknownOwnMember)?;
-    let end = find_checkpoint_from(&history, history.find_first_unpruned().0)?;
-    log.verify_segments(1..end, |_| report_progress(progress, Height(0)))?;
-    let missing_count = count_heights(log.list_gaps(1..end));
-    log.fill_gaps(&history, (epochs, Some(archives)), 1..end, progress)?;
-    match log.list_gaps(1..end).first() {
-        None => Ok(RefillSummary { refilled_heights: missing_count }),
-        Some(gap) => Err(StorageError::IncompleteOwnLog {
-            first_height: Height(gap.start),
-            last_height: Height(gap.end - 1),
-        }),
+    // The peers may have pruned a missing height, and also one above the history.
+    let absent_end = history.list_gaps().last().map_or(1, |gap| gap.end);
+    let mut end = find_checkpoint_from(&history, absent_end.max(history.find_first_unpruned().0))?;
+    let known_restart_count = epochs.list_restarts().len();
+    let archived = ArchiveSet::list(archives, epochs)?;
+    let archived_end = archived.list_heights().last().map_or(1, |heights| heights.end);
+    if archived_end > history.get_retained().end {
+        // The validator would take pages above a restart that it has yet to learn for discarded data.
+        if epochs.list_restarts().len() > known_restart_count {
+            return Err(StorageError::UnknownRestart { path: archives.to_owned() });
+        }
+        end = archived_end;
     }
+    let heights = find_first_member_height(epochs, log.member).0.min(end)..end;
+    log.salvage_quarantined()?;
+    log.verify_segments(1..end, |_| report_progress(progress, Height(0)))?;
+    let missing_count = count_heights(log.list_gaps(heights.clone()));
+    log.fill_gaps(&history, Some(&archived), heights.clone(), progress)?;
+    if let Err(error) = log.check_covered(&history, heights) {
+        return Err(archived.into_first_defect().unwrap_or(error));
+    }
+    Ok(RefillSummary { refilled_heights: missing_count })
+}
+
+/// The height after the seal that admitted `member`, or 1. No earlier height has an entry of it.
+pub fn find_first_member_height(epochs: &EpochHistory, member: MemberIndex) -> Height {
+    let states =
+        epochs.iterate_epochs().filter(|state| state.descriptor.get_member(member).is_ok());
+    states.map(|state| state.committee.start_header().height.next()).min().unwrap_or(Height(1))
+}
+
+/// The heights that a complete own log of `member` has, because `history` cannot supply their pages:
+/// the pruned ones, and those that follow them before a checkpoint.
+pub(super) fn list_required_heights(
+    history: &History,
+    epochs: &EpochHistory,
+    member: MemberIndex,
+) -> Result<RangeSet<u64>> {
+    let (start, end) = (find_first_member_height(epochs, member).0, history.get_retained().end);
+    let mut required = RangeSet::new();
+    for pruned in history.list_pruned().overlapping(&(start..u64::MAX)) {
+        let heights = pruned.start.max(start)..find_checkpoint_from(history, pruned.end)?.min(end);
+        required.extend(Some(heights).filter(|heights| !heights.is_empty()));
+    }
+    Ok(required)
 }
 
 /// Makes the own log hold, durably, all that `history` and `archives` have of the heights below
@@ -53,7 +88,7 @@ pub fn refill_own_log(
 /// member is unknown, the disk is full, or the log lacks a height that peers may still supply.
 pub(crate) fn prepare_pruning(
     history: &History,
-    (epochs, archives): (&EpochHistory, Option<&Path>),
+    (epochs, archives): (&EpochHistory, Option<&ArchiveSet>),
     first_height: Height,
     progress: Progress,
 ) -> Result<Height> {
@@ -66,12 +101,13 @@ pub(crate) fn prepare_pruning(
     }
     // The kept history serves a chain only from its first checkpoint.
     let end = find_checkpoint_from(history, pruned_end.0)?;
+    let heights = find_first_member_height(epochs, log.member).0.min(end)..end;
     if is_pruning {
         log.verify_segments(kept_height.0..end, |_| report_progress(progress, first_height))?;
     }
-    match log.fill_gaps(history, (epochs, archives), 1..end, progress) {
+    match log.fill_gaps(history, archives, heights.clone(), progress) {
         Err(error) if error.is_disk_full() => {
-            if let Some(gap) = log.list_gaps(kept_height.0..end).first() {
+            if let Some(gap) = log.list_gaps(kept_height.0.max(heights.start)..end).first() {
                 let start = find_replay_start(history, &(kept_height.0..end), gap.start)?;
                 return Ok(first_height.min(Height(start)));
             }
@@ -89,7 +125,7 @@ pub(crate) fn prepare_pruning(
         Ok(segment.get_pages_from(end - 1)[0].summary.heights.clone())
     })?;
     if let Some(heights) = last_page.filter(|heights| is_pruning && heights.end > end) {
-        let owners = read_owners(history)?;
+        let (_, owners) = read_owners(history)?;
         match log.fill_from_history(history, heights.start..end, &owners, progress) {
             // Only pruning frees a full disk, and an archive can restore that page.
             Err(error) if error.is_disk_full() => {}
@@ -104,10 +140,27 @@ impl OwnLog {
         self.list_covered().gaps(&heights).collect()
     }
 
+    pub(super) fn check_covered(&self, history: &History, heights: Range<u64>) -> Result<()> {
+        let Some(gap) = self.list_gaps(heights).into_iter().next() else { return Ok(()) };
+        // A page needs the lane table of the preceding checkpoint.
+        let preceding = gap.start.saturating_sub(MAX_CHECKPOINT_DISTANCE).max(1)..gap.start;
+        let stored =
+            history.list_stored(preceding.start.max(history.get_first_height().0)..gap.start);
+        let has_checkpoint = match stored.last().filter(|stored| stored.end == gap.start) {
+            Some(stored) => find_checkpoint_from(history, stored.start)? < gap.start,
+            None => false,
+        };
+        Err(StorageError::IncompleteOwnLog {
+            first_height: Height(gap.start),
+            last_height: Height(gap.end - 1),
+            archive_height: Height(if has_checkpoint { gap.start } else { preceding.start }),
+        })
+    }
+
     fn fill_gaps(
         &self,
         history: &History,
-        (epochs, archives): (&EpochHistory, Option<&Path>),
+        archives: Option<&ArchiveSet>,
         heights: Range<u64>,
         progress: Progress,
     ) -> Result<()> {
@@ -117,9 +170,9 @@ impl OwnLog {
         }
         let owners = read_owners(history)?;
         for gap in gaps {
-            self.fill_from_history(history, gap, &owners, progress)?;
+            self.fill_from_history(history, gap, &owners.1, progress)?;
         }
-        let Some(archives) = archives.map(|path| (epochs, path)) else { return Ok(()) };
+        let Some(archives) = archives else { return Ok(()) };
         let mut gaps = self.list_gaps(heights).into_iter();
         gaps.try_for_each(|gap| self.fill_from_archives(history, archives, gap, &owners, progress))
     }
@@ -146,45 +199,40 @@ impl OwnLog {
         writer.seal_segment(self)
     }
 
+    /// Replays each height from the history if that has it, and otherwise from `archives`.
     fn fill_from_archives(
         &self,
         history: &History,
-        (epochs, archives): (&EpochHistory, &Path),
+        archives: &ArchiveSet,
         heights: Range<u64>,
-        owners: &AccountOwners,
+        (owners_height, owners): &(Height, AccountOwners),
         progress: Progress,
     ) -> Result<()> {
-        let mut writer = LogWriter::new(heights.start, owners.clone());
-        let mut next_height = Height(heights.start.saturating_sub(MAX_CHECKPOINT_DISTANCE));
-        let mut files = list_archives(archives, epochs)?;
-        if !files.iter().any(|(_, held)| held.start.0 < heights.end && heights.start < held.end.0) {
+        if !archives.list_heights().overlaps(&(heights.start - 1..heights.end)) {
             return Ok(());
         }
-        files.retain(|(_, held)| held.start.0 < heights.end);
-        for (path, held) in files {
-            if held.end <= next_height {
-                continue;
+        let mut writer = LogWriter::new(heights.start, owners.clone());
+        let start = heights.start.saturating_sub(MAX_CHECKPOINT_DISTANCE);
+        let mut next_height = start.min(owners_height.next().0).max(1);
+        let stored =
+            history.list_stored(next_height.max(history.get_first_height().0)..heights.end);
+        let mut result = Ok(());
+        for stored in stored.into_iter().chain(std::iter::once(heights.end..heights.end)) {
+            let visited =
+                archives.visit_batches(history, next_height..stored.start, |finalized| {
+                    report_progress(progress, finalized.header().height)?;
+                    writer.append_batch(self, finalized)
+                })?;
+            result = result.and(visited);
+            for height in stored.clone().map(Height) {
+                report_progress(progress, height)?;
+                writer.append_batch(self, &history.read_batch(height)?)?;
             }
-            let mut reader = ArchiveReader::open(&path, epochs)?;
-            reader.skip_below(next_height)?;
-            let count = held.end.0.min(heights.end).saturating_sub(held.start.max(next_height).0);
-            for finalized in reader.take(count as usize) {
-                let finalized = finalized?;
-                report_progress(progress, finalized.header().height)?;
-                if history.contradicts_header(finalized.header())? {
-                    return Err(StorageError::OtherHistory { path });
-                }
-                writer.append_batch(self, &finalized)?;
-                next_height = finalized.header().height.next();
-            }
+            next_height = stored.end;
         }
-        // The archives may end shortly before the checkpoint at which the next page starts.
-        for height in history.list_stored(next_height.0..heights.end).into_iter().flatten() {
-            if height == writer.next_height && height >= history.get_first_height().0 {
-                writer.append_batch(self, &history.read_batch(Height(height))?)?;
-            }
-        }
-        writer.seal_segment(self)
+        writer.seal_segment(self)?;
+        // A defective archive matters only if no other has its heights.
+        if self.list_gaps(heights).is_empty() { Ok(()) } else { result }
     }
 }
 
@@ -219,13 +267,13 @@ fn has_known_table(header: &FinalityHeader) -> bool {
     header.lanes.is_none() || header.is_checkpoint()
 }
 
-/// The owners in the newest intact snapshot. No later height is pruned.
-fn read_owners(history: &History) -> Result<AccountOwners> {
+/// The height of the newest intact snapshot, and its owners. No later height is pruned.
+fn read_owners(history: &History) -> Result<(Height, AccountOwners)> {
     let snapshots = Snapshots(history.root.get_child(SNAPSHOTS_NAME));
     for height in snapshots.list()?.into_iter().rev() {
         if let Some(snapshot) = snapshots.read_if_intact(height)? {
-            return Ok(snapshot.accounts.iter().map(|account| account.owner).collect());
+            return Ok((height, snapshot.accounts.iter().map(|account| account.owner).collect()));
         }
     }
-    Ok(AccountOwners::default())
+    Ok(Default::default())
 }

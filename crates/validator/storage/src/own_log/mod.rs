@@ -7,8 +7,10 @@
 //! Invariants:
 //! - Pages derive from certified batches in the background. No append waits for them.
 //! - A batch is pruned only after its page is durable.
-//! - A damaged page becomes a gap, which the history or an archive fills again.
+//! - A damaged page becomes a gap, which the history or an archive fills again. Its file is renamed only
+//!   after the other pages are durable elsewhere, and is never deleted.
 
+mod checks;
 mod files;
 mod filling;
 mod page;
@@ -26,11 +28,9 @@ use parking_lot::RwLock;
 use rangemap::{RangeMap, RangeSet};
 use silverbrook_types::{Height, MemberIndex};
 
-pub(crate) use self::files::{
-    is_damaged_segment, keep_pages_through, list_lost_heights, merge_own_log,
-};
+pub(crate) use self::files::{OwnLogCopy, keep_pages_through, merge_own_log};
 pub(crate) use self::filling::prepare_pruning;
-pub use self::filling::{RefillSummary, refill_own_log};
+pub use self::filling::{RefillSummary, find_first_member_height, refill_own_log};
 pub(crate) use self::page::{Links, find_link};
 pub(crate) use self::reads::OwnPage;
 use self::segment::{Segment, SegmentName};
@@ -39,14 +39,13 @@ use crate::disk::Directory;
 use crate::error::tolerate_loss;
 use crate::frame::{read_value, write_value};
 use crate::history::History;
-use crate::snapshot::DAMAGED_SUFFIX;
 use crate::{Result, StorageError};
 
 pub(crate) const OWN_LOG_NAME: &str = "own-log";
 /// The index of the member's payments, which derives from the log.
 pub(crate) const OWN_INDEX_NAME: &str = "own-index";
-/// Holds the member whose validator last ran in the directory.
-const MEMBER_NAME: &str = "own-member";
+/// Holds the member whose validator last ran in the directory, or in the source of a backup.
+pub(crate) const MEMBER_NAME: &str = "own-member";
 
 pub(crate) struct OwnLog {
     directory: Directory,
@@ -153,10 +152,8 @@ impl OwnLog {
             {
                 continue;
             }
-            let verified = Segment::open(&self.directory, &name).and_then(|segment| {
-                let mut pages = segment.pages.iter();
-                pages.try_for_each(|page| throttle(segment.read_frames(page)?.concat().len()))
-            });
+            let verified = Segment::open(&self.directory, &name)
+                .and_then(|segment| segment.verify_pages(&mut throttle));
             if tolerate_loss(verified)?.is_none() {
                 self.salvage_segment(&name)?;
             }
@@ -166,12 +163,38 @@ impl OwnLog {
 
     /// Replaces a damaged segment with its intact pages. The file stays under another name.
     fn salvage_segment(&self, name: &SegmentName) -> Result<()> {
-        let segment = tolerate_loss(Segment::open(&self.directory, name))?;
-        self.directory.rename(&name.to_string(), &format!("{name}{DAMAGED_SUFFIX}"))?;
-        if let Some(segment) = segment {
+        let open_segment = || Segment::open(&self.directory, name);
+        if let Some(segment) = tolerate_loss(open_segment())? {
             segment.copy_pages(&self.directory, name.member, u64::MAX)?;
         }
+        // After a transient read error, the copy has every page and has replaced the file.
+        if tolerate_loss(open_segment().and_then(|it| it.verify_pages(|_| Ok(()))))?.is_none() {
+            name.quarantine_file(&self.directory)?;
+        }
         self.list_segments(None)
+    }
+
+    /// Copies the pages that the log lacks from the quarantined segments. A read error may have ended.
+    fn salvage_quarantined(&self) -> Result<()> {
+        for name in SegmentName::list_quarantined(&self.directory)? {
+            if name.member == self.member
+                && self.list_covered().gaps(&name.heights).next().is_some()
+                && let Some(segment) =
+                    tolerate_loss(Segment::open_quarantined(&self.directory, &name))?
+            {
+                // The pages of a file are consecutive, so each gap gets its own.
+                for gap in Vec::from_iter(self.list_covered().gaps(&name.heights)) {
+                    let mut part = segment.clone();
+                    part.pages.retain(|page| {
+                        page.summary.heights.start < gap.end && gap.start < page.summary.heights.end
+                    });
+                    if part.copy_pages(&self.directory, name.member, u64::MAX)? > 0 {
+                        self.list_segments(None)?;
+                    }
+                }
+            }
+        }
+        Ok(())
     }
 }
 
@@ -182,7 +205,7 @@ impl Table {
     }
 }
 
-fn read_member(root: &Directory) -> Result<Option<MemberIndex>> {
+pub(crate) fn read_member(root: &Directory) -> Result<Option<MemberIndex>> {
     tolerate_loss(read_value(root, MEMBER_NAME))
 }
 

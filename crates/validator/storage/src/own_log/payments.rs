@@ -152,7 +152,7 @@ impl LiveLog {
         else {
             return self.index.merge_runs(is_stopping);
         };
-        let (mut start, mut page_count) = (gap.start, 0);
+        let (mut start, mut page_count, mut flushed) = (gap.start, 0, Ok(()));
         self.log.visit_pages(gap.start, Height(u64::MAX - 1), |segment, page| {
             let heights = start..page.summary.heights.end.min(gap.end);
             let mut keys = Vec::new();
@@ -164,12 +164,15 @@ impl LiveLog {
             }
             (start, page_count) = (heights.end, page_count + 1);
             self.index.insert_keys(heights, keys);
-            self.index.flush_buffer(1, is_stopping)?;
-            let is_done = start == gap.end
+            // An error of the index must not count as damage of the segment.
+            flushed = self.index.flush_buffer(1, is_stopping);
+            let is_done = flushed.is_err()
+                || start == gap.end
                 || page_count == MAX_STEP_PAGES
                 || is_stopping.load(Ordering::Relaxed);
             Ok(if is_done { ControlFlow::Break(()) } else { ControlFlow::Continue(()) })
         })?;
+        flushed?;
         self.index.merge_runs(is_stopping).map(|_| true)
     }
 }

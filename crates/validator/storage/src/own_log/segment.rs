@@ -13,6 +13,7 @@ use crate::Result;
 use crate::disk::{Directory, format_range_name, parse_range_name};
 use crate::error::tolerate_loss;
 use crate::frame::{FILE_HEADER_BYTES, FrameReader, FrameWriter};
+use crate::snapshot::DAMAGED_SUFFIX;
 
 const EXTENSION_PREFIX: &str = "member-";
 /// A segment is durable only once it is sealed, so these bound what a start after a crash rebuilds.
@@ -56,6 +57,20 @@ impl SegmentName {
         names.sort_by_key(|name| (name.heights.start, name.heights.end));
         Ok(names)
     }
+
+    /// The segments of all members that [`Self::quarantine_file`] has renamed.
+    pub fn list_quarantined(directory: &Directory) -> Result<Vec<Self>> {
+        let names = directory.list()?;
+        Ok(names
+            .iter()
+            .filter_map(|name| Self::parse(name.strip_suffix(DAMAGED_SUFFIX)?))
+            .collect())
+    }
+
+    /// Call it only once the intact pages are durable in other files.
+    pub fn quarantine_file(&self, directory: &Directory) -> Result<()> {
+        directory.rename(&self.to_string(), &format!("{self}{DAMAGED_SUFFIX}"))
+    }
 }
 
 impl fmt::Display for SegmentName {
@@ -67,7 +82,14 @@ impl fmt::Display for SegmentName {
 
 impl Segment {
     pub fn open(directory: &Directory, name: &SegmentName) -> Result<Self> {
-        let reader = FrameReader::open(directory, &name.to_string())?;
+        Self::from_reader(FrameReader::open(directory, &name.to_string())?, name)
+    }
+
+    pub fn open_quarantined(directory: &Directory, name: &SegmentName) -> Result<Self> {
+        Self::from_reader(FrameReader::open(directory, &format!("{name}{DAMAGED_SUFFIX}"))?, name)
+    }
+
+    fn from_reader(reader: FrameReader, name: &SegmentName) -> Result<Self> {
         let (offset, _) = reader.read_value(FILE_HEADER_BYTES)?;
         let ((member, pages), _): ((MemberIndex, _), _) = reader.read_value(offset)?;
         let segment = Self { reader: Arc::new(reader), pages };
@@ -117,6 +139,12 @@ impl Segment {
             *frame = self.reader.read_frame(offset)?.0;
         }
         Ok(frames)
+    }
+
+    /// Checks the checksums of every page. `throttle` gets the byte count of each.
+    pub fn verify_pages(&self, mut throttle: impl FnMut(usize) -> Result<()>) -> Result<()> {
+        let mut pages = self.pages.iter();
+        pages.try_for_each(|page| throttle(self.read_frames(page)?.iter().map(Vec::len).sum()))
     }
 
     /// Copies the intact pages that hold only heights below `end` to new segments in `target`.

@@ -128,6 +128,12 @@ fn backup_keeps_its_heights_and_snapshot_whatever_the_validator_prunes_or_loses(
     let message = update_backup(&ledger, &synced, backup.path()).unwrap_err().to_string();
     assert!(message.contains("heights 61 to 79 are missing"), "{message}");
     synced.storage.mark_gaps_pruned(Height(80)).unwrap();
+    let message = update_backup(&ledger, &synced, backup.path()).unwrap_err().to_string();
+    assert!(message.contains("own log lacks the pruned heights 61 to 79"), "{message}");
+    let archived = Validator::new(&ledger, 1..101, 100);
+    archived.archive_and_prune(PRUNE_ALL);
+    let (data, archives) = (synced.directory.path(), archived.archives.path());
+    refill_own_log(data, &ledger.epochs, archives, IGNORE_PROGRESS).unwrap();
     assert_eq!(update_backup(&ledger, &synced, backup.path()).unwrap().pruned_heights, 19);
     assert_eq!(restore_heights(&ledger, backup.path()), (100, (1..=60).chain(80..=100).collect()));
 }

@@ -218,7 +218,7 @@ fn damaged_archive_directory_fails_its_export_or_holds_every_height() {
     let (source, epochs) = (Validator::new(&ledger, 1..21, 10), &ledger.epochs);
     let export = |archives: &Path| {
         extend_archives(source.directory.path(), epochs, archives, IGNORE_PROGRESS)?;
-        check_archive_checksums(archives, epochs, Duration::ZERO, IGNORE_PROGRESS)
+        check_archives(source.directory.path(), epochs, (archives, Duration::ZERO), IGNORE_PROGRESS)
     };
     export(source.archives.path()).unwrap();
     ledger.finalize(&source.storage, 21..=LAST_HEIGHT);

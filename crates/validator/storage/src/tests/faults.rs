@@ -1,6 +1,6 @@
 //! Intercepts the disk operations of the current thread, to list them or to make them fail.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::fs::File;
 use std::io;
 use std::ops::Range;
@@ -11,6 +11,8 @@ thread_local! {
     static PLAN: RefCell<Option<Plan>> = const { RefCell::new(None) };
     /// The files stay open, so that no replacement gets their inode numbers.
     static UNREADABLE: RefCell<Vec<(File, Range<u64>)>> = const { RefCell::new(Vec::new()) };
+    /// The number of reads and changes so far, and the indexes of those that fail.
+    static TRANSIENT: Cell<Option<(usize, usize, usize)>> = const { Cell::new(None) };
 }
 
 struct Plan {
@@ -35,7 +37,24 @@ pub fn run_on_full_disk<T>(action: impl FnOnce() -> T) -> T {
     result
 }
 
+/// Runs `action` while those of its reads and changes whose indexes are in `failing` fail with `EIO`.
+/// Also returns their total number.
+pub fn run_with_transient_fault<T>(
+    failing: Range<usize>,
+    action: impl FnOnce() -> T,
+) -> (T, usize) {
+    TRANSIENT.set(Some((0, failing.start, failing.end)));
+    (action(), TRANSIENT.take().unwrap().0)
+}
+
+fn intercept_transient() -> io::Result<()> {
+    let Some((index, start, end)) = TRANSIENT.get() else { return Ok(()) };
+    TRANSIENT.set(Some((index + 1, start, end)));
+    if (start..end).contains(&index) { Err(rustix::io::Errno::IO.into()) } else { Ok(()) }
+}
+
 pub fn intercept(action: &str, path: &Path) -> io::Result<()> {
+    intercept_transient()?;
     PLAN.with_borrow_mut(|plan| {
         let Some(plan) = plan else { return Ok(()) };
         let name: std::path::PathBuf = path.iter().skip(path.iter().count() - 2).collect();
@@ -65,6 +84,7 @@ pub fn run_with_unreadable<T>(
 }
 
 pub fn intercept_read(file: &File, bytes: Range<u64>) -> io::Result<()> {
+    intercept_transient()?;
     let get_inode = |file: &File| file.metadata().unwrap().ino();
     let is_hit = |(unreadable, range): &(File, Range<u64>)| {
         get_inode(unreadable) == get_inode(file)

@@ -51,7 +51,7 @@ fn read_whole_feed(
 
 /// Checks every read of the member's history, from its start and from within.
 #[track_caller]
-fn check_own_history(ledger: &Ledger, storage: &Storage) {
+pub fn check_own_history(ledger: &Ledger, storage: &Storage) {
     finish_maintenance(storage);
     let last_height = storage.get_finalized_height();
     let feed = list_feed(ledger, MEMBER, last_height);
@@ -133,13 +133,13 @@ fn check_search(ledger: &Ledger, storage: &Storage, member: MemberIndex) {
     }
 }
 
-fn open_with_log(ledger: &Ledger, directory: &Path) -> Storage {
+pub fn open_with_log(ledger: &Ledger, directory: &Path) -> Storage {
     let (storage, _) = ledger.open(directory);
     storage.start_own_log(MEMBER).unwrap();
     storage
 }
 
-fn create_pruned_validator(ledger: &Ledger, end: u64) -> Validator<'_> {
+pub fn create_pruned_validator(ledger: &Ledger, end: u64) -> Validator<'_> {
     let validator = Validator::new(ledger, 1..end, end - 5);
     validator.storage.start_own_log(MEMBER).unwrap();
     assert!(validator.archive_and_prune(PRUNE_ALL).first_height > Height(20));
@@ -272,7 +272,7 @@ fn restored_backup_has_the_pruned_own_history() {
 }
 
 /// Flips a bit at `percent` of the length of the first sealed segment in `root`.
-fn damage_first_segment(root: &Path, percent: usize) {
+pub fn damage_first_segment(root: &Path, percent: usize) {
     let directory = root.join(OWN_LOG_NAME);
     let mut names = list_files(&directory).into_iter();
     let name = names.find(|name| name.extension().is_some_and(|it| it == "member-0")).unwrap();
@@ -350,7 +350,6 @@ fn backup_that_lacks_a_damaged_page_of_pruned_heights_fails_until_a_refill() {
 }
 
 #[test]
-#[ignore = "known failure: verification ignores the own log's missing heights"]
 fn backup_that_lacks_pruned_own_heights_fails_verification() {
     let ledger = Ledger::generate(60, 3);
     let (source, backup) = (create_pruned_validator(&ledger, 61), TempDir::new().unwrap());
@@ -372,7 +371,6 @@ fn repair_own_log(ledger: &Ledger, source: &Validator) {
 }
 
 #[test]
-#[ignore = "known failure: the backup keeps its damaged segments"]
 fn refill_repairs_a_backup_with_adjacent_damaged_segments() {
     let ledger = Ledger::generate(120, 3);
     let (source, backup) = (create_pruned_validator(&ledger, 61), TempDir::new().unwrap());
@@ -395,7 +393,6 @@ fn refill_repairs_a_backup_with_adjacent_damaged_segments() {
 }
 
 #[test]
-#[ignore = "known failure: only the own member's segments are refilled"]
 fn damaged_segment_of_another_member_fails_no_backup_after_a_refill() {
     let ledger = Ledger::generate(60, 3);
     let (source, backup) = (create_pruned_validator(&ledger, 61), TempDir::new().unwrap());

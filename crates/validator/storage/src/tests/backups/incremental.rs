@@ -8,7 +8,7 @@ use tempfile::TempDir;
 
 use crate::checked_files::TIMESTAMP_RESOLUTION_SECONDS;
 use crate::tests::fixture::*;
-use crate::tests::validator::Validator;
+use crate::tests::validator::{PRUNE_ALL, Validator};
 use crate::*;
 
 const WEEK: Duration = Duration::from_secs(7 * 86_400);
@@ -73,7 +73,9 @@ fn export_skips_an_archive_only_while_its_check_is_recent_and_it_is_unchanged() 
     let (archives, epochs) = (source.archives.path(), &ledger.epochs);
     extend_archives(source.directory.path(), epochs, archives, IGNORE_PROGRESS).unwrap();
     let (archive, length) = find_largest_file(archives);
-    let check = |max_age| check_archive_checksums(archives, epochs, max_age, IGNORE_PROGRESS);
+    let check = |max_age| {
+        check_archives(source.directory.path(), epochs, (archives, max_age), IGNORE_PROGRESS)
+    };
     let is_read = |max_age| count_read_bytes(|| check(max_age).unwrap()) >= length;
     wait_for_stable_stamps();
     assert_eq!([WEEK, WEEK, Duration::ZERO, WEEK].map(is_read), [true, false, true, true]);
@@ -81,6 +83,9 @@ fn export_skips_an_archive_only_while_its_check_is_recent_and_it_is_unchanged() 
     wait_for_stable_stamps();
     assert_eq!([WEEK, Duration::from_secs(2), WEEK].map(is_read), [false, true, false]);
 
+    // The validator cannot export the pruned heights again.
+    source.write_checkpoint(55);
+    source.archive_and_prune(PRUNE_ALL);
     damage_file(&archive);
     wait_for_stable_stamps();
     assert!(check(WEEK).is_err() && check(WEEK).is_err());
