@@ -53,6 +53,8 @@ pub enum DiagnosisKind {
     PeerBanned,
     PeerPaused,
     AdminKeyNotice,
+    /// The ledger has rules version 1.
+    OutdatedRules,
     MaintenanceFails,
 }
 

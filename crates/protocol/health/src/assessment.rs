@@ -21,6 +21,7 @@ const MAX_VOTER_LAG: u64 = silverbrook_types::limits::MAX_UNFINALIZED_BATCHES;
 pub struct Observations {
     pub now: Time,
     pub ledger_clock: LedgerClock,
+    pub rules_version: u16,
     /// Of this validator's member.
     pub admin_key_notice: Option<AdminKeyNotice>,
     /// Whether its member has approved a restart that is not yet in force here.

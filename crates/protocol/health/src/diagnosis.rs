@@ -42,6 +42,7 @@ pub(crate) fn diagnose_status(status: &NodeStatus, assessment: &Assessment) -> V
     diagnoser.check_progress();
     diagnoser.check_peers();
     diagnoser.check_admin_key();
+    diagnoser.check_rules();
     diagnoser.diagnoses.sort_by_key(|diagnosis| !diagnosis.is_critical);
     diagnoser.diagnoses
 }
@@ -79,6 +80,14 @@ impl<'a> Diagnoser<'a> {
             self.status.validator
         );
         self.add_warning(DiagnosisKind::AdminKeyNotice, message);
+    }
+
+    fn check_rules(&mut self) {
+        if self.assessment.observations.rules_version == 1 {
+            let message = "Outdated rules: under rules version 1, a request id that is reused with a later \
+                           expiry pays twice. Have the members apply `change propose --rules-version`.";
+            self.add_warning(DiagnosisKind::OutdatedRules, message);
+        }
     }
 
     fn check_clocks(&mut self) {

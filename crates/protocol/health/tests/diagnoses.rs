@@ -103,6 +103,7 @@ impl Cluster {
         let observations = Observations {
             now: self.get_time(index),
             ledger_clock: Default::default(),
+            rules_version: 2,
             admin_key_notice: None,
             is_awaiting_restart: false,
             is_at_restart: false,

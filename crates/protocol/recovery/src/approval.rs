@@ -15,6 +15,8 @@ pub struct ApprovalRequest {
     pub may_have_lost_approval: bool,
     /// The identity keys whose secrets are on this host.
     pub identity_keys: Vec<Ed25519PublicKey>,
+    /// Whether the profile has no record of a verified height, although a gateway may have used it.
+    pub is_profile_state_unknown: bool,
     /// The greatest number of accounts that the member's profile has verified.
     pub known_account_count: u32,
     /// This host's clock. It can only cause a refusal.
@@ -46,9 +48,18 @@ pub fn decide_approval(
     let has_new_key = check_own_key(restart, request)?;
     let kept_seal = (restart.kept_seals.last())
         .map(|link| Loss { height: link.header().height, cause: LossCause::KeptSeal });
+    // An intact validator has about the heights that its member's gateway has verified.
+    let may_hide_heights = request.is_profile_state_unknown
+        && !disk.has_complete_record
+        && restart.proposal.find_retired_accounts().is_some();
+    let unknown_height = may_hide_heights.then(|| Loss {
+        height: history.get_last_header().height.next(),
+        cause: LossCause::UnknownProfileState,
+    });
+    let known_losses = kept_seal.into_iter().chain(unknown_height);
     let (discard_through, now_ms) =
         (request.consent.discard_through, history.compute_start_ms(request.unix_ms));
-    let accepted_losses = check_losses(restart, evidence, kept_seal, discard_through, now_ms)?;
+    let accepted_losses = check_losses(restart, evidence, known_losses, discard_through, now_ms)?;
     check_key_changes(restart, &chains, &request.consent)?;
     check_retired_accounts(restart, request.known_account_count, &accepted_losses)?;
     restart.check_times(request.unix_ms)?;

@@ -31,6 +31,11 @@ pub enum LossCause {
     Seal(Source),
     #[display("the proposal keeps only the key changes of the seal at")]
     KeptSeal,
+    #[display(
+        "the profile shows no verified height. If a gateway has used it, give its XDG_STATE_HOME with \
+         --gateway-state, because it may have verified"
+    )]
+    UnknownProfileState,
     #[display("archive_dir holds")]
     Archive,
     #[display(
@@ -55,11 +60,11 @@ impl fmt::Display for Losses {
 }
 
 /// Refuses a restart that is invalid at the timestamp `now_ms`, is superseded, or loses a height without
-/// consent. `known_loss` is a further one. Returns the losses that `discard_through` accepts.
+/// consent. `known_losses` are further ones. Returns the losses that `discard_through` accepts.
 pub(crate) fn check_losses(
     restart: &Restart,
     evidence: &Evidence,
-    known_loss: Option<Loss>,
+    known_losses: impl IntoIterator<Item = Loss>,
     discard_through: Option<Height>,
     now_ms: u64,
 ) -> Result<Losses, Refusal> {
@@ -79,7 +84,7 @@ pub(crate) fn check_losses(
         evidence.headers.iter().filter_map(|known| find_header_loss(restart, known)),
         list_seal_losses(restart, evidence),
         list_archive_losses(restart, evidence),
-        known_loss,
+        known_losses,
     );
     let mut losses = losses.collect_vec();
     losses.sort_by_key(|loss| std::cmp::Reverse(loss.height));

@@ -180,6 +180,7 @@ pub(crate) fn collect_observations(handles: &Handles) -> Observations {
         is_at_restart: view.is_at_restart(&latest.committee),
         now: get_time(handles.started_at),
         ledger_clock: latest.descriptor.clock.clone(),
+        rules_version: latest.descriptor.rules_version,
         admin_key_notice: (latest.descriptor.get_member(handles.identity.index.into()).ok())
             .and_then(|record| record.admin_key_notice),
         names: latest.committee.validators().map(get_name).collect(),

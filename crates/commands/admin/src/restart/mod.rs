@@ -112,7 +112,6 @@ impl RestartStep<'_> {
         let media = MemberMedia { key_path: Some(key_path), ..self.media };
         let (config, epochs) = media.load_config()?;
         let (proof, restart) = VerifiedProof::from_change(change, &epochs)?;
-        media.check_profile_state()?;
         let mut approval = approver.sign_change(change);
         let signer = approval.verify(change, &restart.membership.descriptor);
         if signer.is_err() {
@@ -149,6 +148,7 @@ impl RestartStep<'_> {
             may_have_lost_approval: !is_first_approval
                 && RecoveryMarker::new(&config.key_file).exists(),
             identity_keys,
+            is_profile_state_unknown: media.is_profile_state_unknown(),
             known_account_count: media.read_account_count(),
             unix_ms: get_unix_time_ms(),
         };

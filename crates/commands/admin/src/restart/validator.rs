@@ -74,23 +74,15 @@ impl MemberMedia<'_> {
         Ok(chains)
     }
 
-    /// Fails if the profile's commands or gateway may keep their verified height where this user does not
-    /// look. The profile that `init` writes beside the configuration is often unused.
-    pub fn check_profile_state(&self) -> Result<(), InputError> {
-        let Some(session) = self.profile.filter(|session| !session.has_stored_height()) else {
-            return Ok(());
-        };
-        let directory = &session.state_directory.profile_directory;
+    /// Whether the profile's gateway may keep its verified height where this user does not look. The profile
+    /// that `init` writes beside the configuration is often unused.
+    pub fn is_profile_state_unknown(&self) -> bool {
         let config_path = self.config_path.canonicalize().unwrap_or_default();
-        ensure_input!(
-            directory.canonicalize().is_ok_and(|path| config_path.starts_with(path)),
-            "{} shows no verified height, so it is unknown which saved heights the restart would lose. If a \
-             gateway has used this profile, give its XDG_STATE_HOME, or a copy of it, with --gateway-state. \
-             Otherwise give a profile that has paid, or the one beside {}",
-            directory.display(),
-            self.config_path.display()
-        );
-        Ok(())
+        self.profile.is_some_and(|session| {
+            let directory = session.state_directory.profile_directory.canonicalize();
+            !session.has_stored_height()
+                && !directory.is_ok_and(|path| config_path.starts_with(path))
+        })
     }
 
     pub fn read_account_count(&self) -> u32 {

@@ -191,6 +191,9 @@ impl EpochDescriptor {
                 _ => next.apply_action(action)?,
             }
         }
+        if Rules::find(next.rules_version).is_ok_and(|rules| rules.applies_restarts) {
+            next.convert_notices(&self.clock);
+        }
         if let Some((_, unix_ms)) =
             proposal.find_retired_accounts().zip(proposal.find_restart_time_ms())
         {
@@ -201,6 +204,17 @@ impl EpochDescriptor {
             rules.check_circuit(next.proof_parameters).map_err(ChangeError::RulesCircuit)?;
         }
         self.check_continuity(&next).map(|()| next)
+    }
+
+    /// A notice keeps its Unix time across a repair of the ledger's time.
+    fn convert_notices(&mut self, previous_clock: &LedgerClock) {
+        let records = self.members.iter_mut().filter(|record| record.admin_key_notice.is_some());
+        for record in records.filter(|_| self.clock != *previous_clock) {
+            if let Some(notice) = &mut Arc::make_mut(record).admin_key_notice {
+                notice.end_ms =
+                    self.clock.to_timestamp_ms(previous_clock.to_unix_ms(notice.end_ms));
+            }
+        }
     }
 
     /// A kept seal may be from clocks that ran ahead. No such seal is later than the restart at `now_ms`.

@@ -1,5 +1,8 @@
 //! A quorum of admin keys restarts a halted ledger.
 
+mod numbers;
+mod state;
+
 use super::{CLUSTER, audit_ledger, rotate_key, submit_transfer, wait_until_voting};
 use crate::harness::{Devnet, Workspace, lock_machine};
 

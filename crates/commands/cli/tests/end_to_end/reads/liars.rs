@@ -24,6 +24,8 @@ enum Lie {
     FlipsLastByte,
     /// Only on the routes whose path contains the text.
     Refuses(&'static str, ErrorCode),
+    /// Answers 400 to each query that contains the text.
+    RefusesQuery(&'static str),
     /// Ends each JSON page after its first entry, as a validator with slower storage may.
     ShortensPages,
 }
@@ -58,7 +60,10 @@ async fn forward_call(target: String, lie: Lie, request: Request) -> Response {
     let Ok(response) = call.send().await else { return StatusCode::BAD_GATEWAY.into_response() };
     let (status, mut body) = (response.status(), Vec::from(response.bytes().await.unwrap()));
     match (serde_json::from_slice::<Value>(&body), lie) {
-        (_, Lie::None) => {}
+        (_, Lie::RefusesQuery(text)) if head.uri.query().is_some_and(|it| it.contains(text)) => {
+            return Problem::new(ErrorCode::Malformed, "false").into_response();
+        }
+        (_, Lie::None | Lie::RefusesQuery(_)) => {}
         (Ok(mut page), _) if status.is_success() => {
             match lie {
                 Lie::ShortensPages => shorten_page(&mut page),
@@ -202,4 +207,16 @@ fn other_validator_at_the_own_address_does_not_confirm_the_epoch() {
         &format!("{read} {profile} --timeout 8"),
         "too few validators answer",
     );
+}
+
+/// A validator of an earlier release refuses a query that only a later one parses.
+#[test]
+fn search_that_only_the_own_validator_calls_malformed_is_answered_by_the_others() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let devnet = workspace.start_devnet("--accounts 8");
+    pay_reference(&workspace);
+    let (validator, profile) = LyingValidator::start(&workspace, &devnet, 0);
+    *validator.lie.lock() = Lie::RefusesQuery("reference=");
+    let output = workspace.run_command(&format!("feed --reference 7 {profile} --timeout 120"));
+    assert!(output.code == 0 && output.stdout.contains(r#""reference":"7""#), "{}", output.stderr);
 }

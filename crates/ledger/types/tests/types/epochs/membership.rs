@@ -129,3 +129,39 @@ fn validator_key_is_bound_to_its_draft_except_in_a_restart_of_release_3() {
     draft.actions.pop();
     assert_eq!(names.each_ref().map(|name| accepts_name(&draft, name)), [false, false, true, true]);
 }
+
+#[test]
+fn restart_bounds_the_times_of_a_kept_seal_and_a_repair_keeps_the_end_of_a_notice() {
+    const DAY_MS: u64 = 86_400_000;
+    let mut chain = TestChain::new(4, true);
+    let now_ms = chain.now_ms;
+    chain.now_ms += 365 * DAY_MS;
+    chain.rotate_key("second");
+    let key =
+        NewKey::new(&derive_key("new admin", 1), chain.create_purpose("m1", Authority::Quorum));
+    let notice = vec![Action::SetAdminKey { member: MemberIndex(1), key }];
+    chain.seal_change(chain.approve_change(Authority::Quorum, notice, 0..3));
+    let kept = chain.epochs.get_latest().descriptor.clone();
+    let apply_restart = |time_repair, unix_ms, discard: Option<Action>| {
+        let mut actions = vec![
+            Action::Restart { height: Height(0), header_digest: Digest::default(), time_repair },
+            Action::BindSignatures { proposed_at_ms: unix_ms },
+        ];
+        actions.extend(discard);
+        let proposal = chain.approve_change(Authority::Quorum, actions, 0..3).proposal;
+        kept.apply_proposal(&proposal, unix_ms).unwrap()
+    };
+    let get_end_ms = |descriptor: &EpochDescriptor| {
+        descriptor.clock.to_unix_ms(descriptor.members[1].admin_key_notice.unwrap().end_ms)
+    };
+
+    let retired_accounts = AccountRange { start: AccountId(0), end: AccountId(0) };
+    let restarted = apply_restart(None, now_ms, Some(Action::DiscardHeights { retired_accounts }));
+    assert_eq!(get_end_ms(&restarted), now_ms + limits::ADMIN_KEY_NOTICE_MS);
+    let rotation = chain.approve_change(OWN, vec![chain.create_rotation(0, "third")], [0]);
+    assert_eq!(restarted.apply_proposal(&rotation.proposal, now_ms).err(), None);
+
+    let repair = TimeRepair { unix_ms: chain.now_ms, timestamp_ms: chain.now_ms + 6 * DAY_MS };
+    let repaired = apply_restart(Some(repair), chain.now_ms, None);
+    assert!(get_end_ms(&repaired).abs_diff(get_end_ms(&kept)) <= 1);
+}

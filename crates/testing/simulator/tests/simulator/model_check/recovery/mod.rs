@@ -138,6 +138,7 @@ impl Execution {
     ) -> Option<(Consent, bool)> {
         let evidence = self.collect_evidence(member, restart);
         let mut request = ApprovalRequest {
+            is_profile_state_unknown: false,
             known_account_count: 0,
             member,
             consent: Consent::default(),

@@ -1,0 +1,113 @@
+//! After a restart that discards heights, no account number, grant or key serves another party (rule D10).
+
+use serde_json::json;
+
+use crate::epochs::grants::{expect_debit, give_grant};
+use crate::epochs::members::add_validator;
+use crate::epochs::restart::{
+    format_approval, format_config_path, format_proposal, propose_restart, submit_proposal,
+    wait_for_height,
+};
+use crate::epochs::restart_evidence::{complete_restart, halt_ledger, start_with_backup};
+use crate::epochs::restart_key_changes::{CONSENT, lose_later_heights, propose_with_changes_of};
+use crate::epochs::{CLUSTER, apply_change, audit_ledger, rotate_key, submit_transfer};
+use crate::gateway::{CREATE, start_gateway};
+use crate::harness::{Workspace, lock_machine};
+
+fn replace_backup(workspace: &Workspace) {
+    wait_for_height(workspace, 0, submit_transfer(workspace, 0, ""));
+    let config = format_config_path(0);
+    workspace.expect_json(0, &format!("backup create --config {config} --output old-backup"));
+}
+
+#[test]
+fn payment_to_a_discarded_account_reaches_no_new_owner() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let (mut devnet, _) = start_with_backup(&workspace);
+    let open_account = |member: u16| {
+        let opening = format!("open-account {CLUSTER} --member {member} --key open");
+        workspace.expect_json(0, &opening)["account"].as_u64().unwrap()
+    };
+    let format_payment =
+        |to: u64| format!("transfer {CLUSTER} --from 3 --to {to} --amount 5 --key pay-{to}");
+    assert_eq!([1, 2].map(open_account), [8, 9]);
+    workspace.expect_json(0, &format_payment(8));
+    halt_ledger(&workspace, &devnet, submit_transfer(&workspace, 0, ""), &[0, 1, 2, 3]);
+
+    let approval = format!("{} --cluster net {CONSENT}", format_approval(0));
+    submit_proposal(&workspace, &format!("{} --retire-accounts 1", format_proposal(0)));
+    workspace.expect_error(2, &approval, "`--retire-accounts 2`");
+    propose_restart(&workspace, 0);
+    let proposal = workspace.read_file("restart.json");
+    workspace.write_file("restart.json", proposal.replace("\"start\": 8", "\"start\": 7"));
+    workspace.expect_error(2, &approval, "does not show that the ledger has 7 accounts");
+    workspace.write_file("restart.json", proposal);
+    complete_restart(&workspace, &mut devnet, CONSENT);
+    submit_transfer(&workspace, 0, "");
+
+    let (_gateway, caller) = start_gateway(&workspace, CREATE);
+    caller.wait_until_ready();
+    let opened = caller.post_json("/v1/accounts", "open", json!({}));
+    let accounts = [opened["results"][0]["account"].as_u64().unwrap(), open_account(2)];
+    assert_eq!(accounts, [1008, 1009]);
+    for retired in [8, 9, 1007] {
+        assert_eq!(workspace.expect_json(1, &format_payment(retired))["status"], "retired_account");
+    }
+    accounts.into_iter().for_each(|to| drop(workspace.expect_json(0, &format_payment(to))));
+    audit_ledger(&workspace, &devnet, 0);
+}
+
+#[test]
+fn grant_that_ended_in_discarded_heights_stays_ended() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let (mut devnet, _) = start_with_backup(&workspace);
+    let [ended, revoked] = [1, 2].map(|account| give_grant(&workspace, account, false));
+    let [quorum_ended, stolen] = [5, 6].map(|account| give_grant(&workspace, account, true));
+    replace_backup(&workspace);
+    workspace.expect_json(0, &format!("grant end {CLUSTER} --member 1 --grant-id {ended}"));
+    apply_change(&workspace, &format!("--end-grant {quorum_ended}"));
+    workspace.expect_json(0, &format!("revoke-key {CLUSTER} --member 2"));
+    rotate_key(&workspace, 2, "transfer");
+    lose_later_heights(&workspace, &devnet);
+    propose_with_changes_of(&workspace, 2);
+    complete_restart(&workspace, &mut devnet, CONSENT);
+
+    for (account, id) in [(1, &ended), (2, &revoked), (5, &quorum_ended)] {
+        expect_debit(&workspace, account, Some(id), "no_grant");
+    }
+    expect_debit(&workspace, 6, Some(&stolen), "applied");
+    let deposit = format!("transfer {CLUSTER} --from 3 --to 6 --amount 5");
+    assert_eq!(workspace.expect_json(1, &deposit)["status"], "deposits_suspended");
+    expect_debit(&workspace, 1, Some(&give_grant(&workspace, 1, false)), "applied");
+    audit_ledger(&workspace, &devnet, 0);
+}
+
+#[test]
+fn restart_activates_the_latest_rules() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let mut devnet = workspace.start_devnet("--accounts 8 --rules-version 1");
+    replace_backup(&workspace);
+    lose_later_heights(&workspace, &devnet);
+    propose_restart(&workspace, 0);
+    complete_restart(&workspace, &mut devnet, CONSENT);
+    expect_debit(&workspace, 1, Some(&give_grant(&workspace, 1, true)), "applied");
+    assert_eq!(workspace.expect_json(0, "change members --cluster net")["rules_version"], 3);
+    audit_ledger(&workspace, &devnet, 0);
+}
+
+#[test]
+fn member_whose_admission_was_discarded_cannot_rejoin_with_its_revoked_key() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let (mut devnet, _) = start_with_backup(&workspace);
+    let validator = add_validator(&workspace, &devnet, 4);
+    workspace.expect_json(0, &format!("revoke-key {CLUSTER} --member 4"));
+    drop(validator);
+    lose_later_heights(&workspace, &devnet);
+    let record = format!("net/validator-4/key-changes-{:.16}", devnet.get_genesis_root());
+    submit_proposal(&workspace, &format!("{} --key-changes {record}", format_proposal(0)));
+    complete_restart(&workspace, &mut devnet, CONSENT);
+    submit_transfer(&workspace, 0, "");
+    let admission =
+        "change propose --cluster net --output again.json --add-member net/validator-4/member.json";
+    workspace.expect_error(2, admission, "in force");
+}

@@ -1,0 +1,9 @@
+# A file of rejected rows paid twice after a restart
+
+**Found by** a model-made tester. An invoice that was paid after a restart was paid again by a file of rejected rows from before it.
+
+**Cause.** `source_run` stored two heights without their timeline, and the check skipped every payment through the second.
+
+**Fix.** Both are a `TimelineHeight`, and are lowered to the last height that the ledger has kept. A value without a timeline precedes every restart.
+
+**Test.** `rejected_rows_from_before_a_restart_are_checked_against_later_payments`.

@@ -1,0 +1,9 @@
+# A repeated key paid another member after a restart
+
+**Found by** a model-made tester. Two members repeated `open-account` in another order, and a repeated transfer gave 400,000 credits to the wrong one.
+
+**Cause.** Accounts are numbered in order of execution, so a restart freed the numbers of discarded openings.
+
+**Fix.** The restart [retires those numbers](../rules-version-3.md), and the ledger denies every transfer to them.
+
+**Test.** `payment_to_a_discarded_account_reaches_no_new_owner`.
