@@ -8,8 +8,8 @@ use axum::http::{Version, header};
 use axum::response::{IntoResponse, Response};
 use silverbrook_api::server::{Path, ProblemResponse, Query, respond_with_statement};
 use silverbrook_api::{
-    AccountRecord, DEFAULT_PAGE_ENTRIES, EmptyQuery, ErrorCode, FeedEntry, FeedPage, FeedQuery,
-    HeadersQuery, MAX_HEADER_COUNT, OperationRecord, Problem, ReadQuery, RequestRecord,
+    AccountRecord, Cursor, DEFAULT_PAGE_ENTRIES, EmptyQuery, ErrorCode, FeedEntry, FeedPage,
+    FeedQuery, HeadersQuery, MAX_HEADER_COUNT, OperationRecord, Problem, ReadQuery, RequestRecord,
     StatementFormat, StatementPage, StatementQuery, TermFields, TransferFields, paths,
 };
 use silverbrook_audit::Bundle;
@@ -180,7 +180,9 @@ pub(crate) async fn get_feed(
 ) -> Result<Response, ApiError> {
     api.check_member(member)?;
     let read = |pruned_end| read_kept_feed(&api, member, query.clone(), pruned_end);
-    let page = read_kept_history(|| api.handles.storage.find_feed_start(member), read).await?;
+    let first_height = storage::find_first_member_height(&api.handles.epochs, member);
+    let find_start = || api.handles.storage.find_feed_start(member).filter(|&it| it > first_height);
+    let page = read_kept_history(find_start, read).await?;
     encode_page(&api, page.entries.len(), page).await
 }
 
@@ -239,9 +241,11 @@ async fn read_feed_page(
         });
     }
     let read = api.run_bulk(move |handles, _| {
+        // The heights before the member's admission have no entry, and may be pruned.
+        let first_height = storage::find_first_member_height(&handles.epochs, member);
         let page = handles.storage.read_feed(&storage::FeedQuery {
             member,
-            cursor,
+            cursor: cursor.max(Cursor { height: first_height.min(height.next()), index: 0 }),
             to_height: height,
             reference: query.reference,
             limit: query.limit.unwrap_or(DEFAULT_PAGE_ENTRIES),
