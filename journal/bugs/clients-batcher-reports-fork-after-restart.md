@@ -1,9 +1,11 @@
-# After a restart, a batcher rejected its receipts as a fork
+# After a disaster recovery, a batcher kept paying and called each receipt a fork
 
-**Found** by a model-made tester of the clients at 798aa2b0. A program ran throughout a restart that discarded heights. Its next payments executed, but each ended as `Unknown` with "the ledger has forked".
+Found by a model-made tester.
 
-**Cause.** The client caches certificates by height alone, so it keeps the discarded ones. The signer refuses only requests with keys after such a restart.
+**Symptom.** Each payment executed, and ended as `Unknown`.
 
-**Fix.** Open.
+**Cause.** The cache of certificates did not compare timelines, and only requests with keys were refused after a verified height was discarded.
 
-**Test:** `epochs::restart_library::batcher_reports_a_result_or_sends_nothing_after_its_heights_are_discarded`.
+**Fix.** A header of another timeline is no fork, and a batcher fails with `DiscardedHeight` before it signs.
+
+**Test.** `batcher_reports_a_result_or_sends_nothing_after_its_heights_are_discarded`.

@@ -15,6 +15,7 @@
 //! // `urls` is `validator_urls` of profile.toml, and `seed` the hexadecimal line of transfer.key.
 //! let genesis = serde_json::from_slice(&std::fs::read("genesis/genesis.json")?)?;
 //! let client = Client::new(genesis, &urls)?;
+//! client.refresh_epochs().await;
 //! let signer = RequestSigner::new(&client, TransferKey::from_seed(&seed))?;
 //! let batcher = Batcher::new(&client, signer, BatcherConfig::default())?;
 //!
@@ -92,7 +93,7 @@ pub use lane::{LaneReader, VerifiedPage};
 pub use prediction::{PredictedTransfer, Prediction};
 pub use proof_file::{ProofFile, ProofVerifier, VerifiedClaim};
 pub use read::{VerifiedAccount, VerifiedAccountTable};
-pub use receipt::{Completion, SavedOperations, VerifiedCall, VerifiedReceipt};
+pub use receipt::{Completion, SavedOperations, UnresolvedRequest, VerifiedCall, VerifiedReceipt};
 pub use restart::{EpochId, HeightRecord, find_fork_height};
 pub use signer::{DEFAULT_EXPIRY, RequestSigner, describe_clock_error, get_unix_time_ms};
 pub use transport::{Endpoint, is_proxy_url, parse_api_url};

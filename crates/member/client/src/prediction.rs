@@ -40,8 +40,8 @@ impl Client {
     ) -> Result<Prediction, ClientError> {
         let key = RequestKey { member: signer, id: RequestId::default() };
         let request = Request::new(key, 0, operations.into());
+        self.confirm_form(&request).await?;
         let members = &self.epochs().get_latest().members;
-        request.check_form(members)?;
 
         let debits = operations
             .iter()

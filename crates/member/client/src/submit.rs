@@ -19,11 +19,10 @@ use tokio::time::{Instant, sleep};
 use crate::backlog::BacklogEntry;
 use crate::failover::{LastError, Schedule, add_jitter};
 use crate::failures::Failures;
-use crate::receipt::UnresolvedRequest;
 use crate::transport::{MAX_SMALL_BODY_BYTES, UploadProgress};
 use crate::{
-    CallError, Client, ClientError, Completion, ProofError, SavedOperations, VerifiedReceipt,
-    get_unix_time_ms,
+    CallError, Client, ClientError, Completion, ProofError, SavedOperations, UnresolvedRequest,
+    VerifiedReceipt, get_unix_time_ms,
 };
 
 const PROBE_INTERVAL: Duration = Duration::from_secs(2);

@@ -1,6 +1,7 @@
 //! Routes that create, end and read grants.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::extract::State;
 use axum::extract::rejection::JsonRejection;
@@ -11,7 +12,7 @@ use silverbrook_api::{
     DEFAULT_PAGE_ENTRIES, ErrorCode, GrantCursor, GrantPage, GrantRecord, GrantRole, Problem,
     WaitQuery, convert_wait,
 };
-use silverbrook_client::Rfc3339Time;
+use silverbrook_client::{ClientError, Rfc3339Time};
 use silverbrook_types::limits::MAX_PAGE_ENTRIES;
 use silverbrook_types::{
     AccountId, Call, GrantId, GrantKey, GrantTerms, Height, MemberIndex, Operation, Reference,
@@ -22,6 +23,7 @@ use crate::GatewayError;
 use crate::bodies::{EmptyBody, SavedSubmission, deserialize_reference};
 use crate::call_log::CallEvent;
 use crate::height_floor::HeightFloor;
+use crate::keys::KeyAccess;
 use crate::reads::{MIN_READ_TIMEOUT, READ_TIMEOUT, describe_client_error};
 use crate::state::{Gateway, GatewayState};
 use crate::tokens::Token;
@@ -97,13 +99,33 @@ pub async fn create_grant(
     };
     call.push_operation(operation, reference);
     gateway.submitter.check_rules(&call).map_err(GatewayError::from)?;
-    // An owner never changes, so no earlier attempt has passed a check that this one fails.
     if caller.token.check_call(&call).is_ok() {
-        let check = gateway.client.check_grant_parties(gateway.member, terms, READ_TIMEOUT);
-        check.await.map_err(describe_client_error)?;
+        Box::pin(check_parties(&gateway, &caller, &call, terms)).await?;
     }
     caller.log_call(&gateway, CallEvent::CreateGrant(&body))?;
     caller.submit_call(&gateway, call, body.deadline, query).await
+}
+
+/// Fails only if the key of `call` is unused. An owner never changes, so no attempt passes a check that fails
+/// at a confirmed height, unless the account is opened later.
+async fn check_parties(
+    gateway: &Gateway,
+    caller: &Caller,
+    call: &Call,
+    terms: GrantTerms,
+) -> Result<(), Problem> {
+    let check_once = || gateway.client.check_grant_parties(gateway.member, terms, READ_TIMEOUT);
+    let Err(error) = check_once().await else { return Ok(()) };
+    let access = KeyAccess::new(gateway, &caller.token, &caller.key, Duration::ZERO);
+    if access.find_status(call).await?.is_in_use() {
+        return Ok(());
+    } else if !matches!(error, ClientError::Refused(_)) {
+        return Err(describe_client_error(error));
+    }
+    gateway.submitter.confirm_height(READ_TIMEOUT).await.map_err(GatewayError::from)?;
+    // The confirmed height may be a seal that admits the grantee.
+    gateway.client.refresh_epochs().await;
+    check_once().await.map_err(describe_client_error)
 }
 
 /// End a grant

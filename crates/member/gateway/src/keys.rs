@@ -8,8 +8,11 @@ use std::time::Duration;
 
 use silverbrook_api::{Cursor, ErrorCode, Problem};
 use silverbrook_client::{ProofFile, Rfc3339Time};
-use silverbrook_submitter::{CallGuard, CallHandle, CallRecord, IdempotencyKey, Resolution};
-use silverbrook_types::{Call, Height};
+use silverbrook_submitter::{
+    CallGuard, CallHandle, CallRecord, IdempotencyKey, RefusalCause, Resolution, Submission,
+    UnsentReason,
+};
+use silverbrook_types::Call;
 use tokio::time::Instant;
 
 use crate::GatewayError;
@@ -18,6 +21,7 @@ use crate::grants::check_expiries;
 use crate::reads::{MIN_READ_TIMEOUT, READ_TIMEOUT, describe_client_error};
 use crate::state::GatewayState;
 use crate::tokens::Token;
+use crate::writes::{convert_status, describe_refusal};
 
 type Result<T, E = GatewayError> = std::result::Result<T, E>;
 
@@ -31,7 +35,7 @@ pub enum KeyStatus {
 enum Intent {
     Pay,
     /// The token's limits exclude the call.
-    Refuse,
+    Refuse(RefusalCause),
 }
 
 /// One HTTP call's use of a key.
@@ -40,8 +44,6 @@ pub struct KeyAccess<'a> {
     token: &'a Token,
     key: &'a IdempotencyKey,
     timeout_at: Instant,
-    /// The height of the key cache when the gateway accepted the HTTP call. A later refusal ends it.
-    pub accepted_height: Height,
     /// For each submission.
     pub guard: CallGuard,
     /// For each submission.
@@ -62,29 +64,54 @@ impl<'a> KeyAccess<'a> {
             token,
             key,
             timeout_at: Instant::now() + timeout,
-            accepted_height: gateway.submitter.get_status().height,
             guard: CallGuard::default(),
             deadline: None,
             is_open_run: false,
         }
     }
 
-    /// A refusal is final: the ledger has it, so no request that a gateway has signed for the key can execute.
+    /// A refusal is final: the ledger has it, so no gateway's attempt of this call executes.
     pub async fn submit_call(&self, call: Call) -> Result<KeyStatus, Problem> {
         // The rare cases are boxed, because every call would otherwise hold their large futures.
         match self.token.check_call(&call).and_then(|()| check_expiries(self.gateway, &call)) {
             Ok(()) => self.attempt_call(&call, Intent::Pay).await,
             Err(problem) if problem.code == ErrorCode::Malformed => {
                 match Box::pin(self.find_status(&call)).await? {
-                    KeyStatus::Unused => Err(problem),
-                    KeyStatus::Resolved(resolution) if resolution.is_expired() => Err(problem),
+                    KeyStatus::Unused | KeyStatus::Resolved(Resolution::Expired) => Err(problem),
                     status => Ok(status),
                 }
             }
-            Err(problem) => match Box::pin(self.attempt_call(&call, Intent::Refuse)).await? {
-                KeyStatus::Resolved(Resolution::Refused) => Err(problem),
-                status => Ok(status),
-            },
+            Err(problem) => {
+                let cause = match problem.code {
+                    ErrorCode::LimitExceeded => RefusalCause::CallLimit,
+                    _ => RefusalCause::Permission,
+                };
+                match Box::pin(self.attempt_call(&call, Intent::Refuse(cause))).await? {
+                    KeyStatus::Resolved(Resolution::Refused(_, proof)) => {
+                        Err(describe_refusal(problem, proof))
+                    }
+                    status => Ok(status),
+                }
+            }
+        }
+    }
+
+    /// Fails as [`Self::submit_call`] would now if the key is unused, and writes nothing.
+    pub async fn check_dry_run(&self, call: &Call) -> Result<(), Problem> {
+        self.token.check_call(call)?;
+        let submission = self.create_submission(self.key, call.clone());
+        let timeout = self.get_timeout().max(MIN_READ_TIMEOUT);
+        let prediction = self.gateway.submitter.predict_resolution(&submission, timeout).await;
+        match prediction.map_err(GatewayError::from)? {
+            None => Ok(()),
+            Some(Resolution::Expired) => {
+                let detail = "the deadline has passed; this dry run changed nothing";
+                Err(Problem::new(ErrorCode::DeadlinePassed, detail))
+            }
+            Some(Resolution::Unsent(reason @ UnsentReason::DailyLimit { .. })) => {
+                Err(Problem::new(ErrorCode::LimitExceeded, reason))
+            }
+            resolution => convert_status(self.gateway, resolution.into()).map(drop),
         }
     }
 
@@ -99,7 +126,11 @@ impl<'a> KeyAccess<'a> {
             return Ok(status);
         }
         let status = self.send_call(self.key, call.clone(), intent).await?;
-        let KeyStatus::Resolved(Resolution::Saved(record) | Resolution::Conflict(record)) = &status
+        let KeyStatus::Resolved(
+            Resolution::Saved(record)
+            | Resolution::Conflict(record)
+            | Resolution::DeadlinePassed(record),
+        ) = &status
         else {
             return Ok(status);
         };
@@ -146,7 +177,7 @@ impl<'a> KeyAccess<'a> {
             let is_reader = self.token.is_read_only() && call.is_none();
             let may_see_first =
                 !is_foreign || record.is_some_and(|record| self.is_shared(record)) || is_reader;
-            let is_expired = matches!(&own, KeyStatus::Resolved(it) if it.is_expired());
+            let is_expired = matches!(&own, KeyStatus::Resolved(Resolution::Expired));
             if !may_see_first || own.is_in_use() || (is_expired && !is_foreign) {
                 return Ok(own);
             }
@@ -160,7 +191,9 @@ impl<'a> KeyAccess<'a> {
             }
         }
         // A submission gets only the result of the very transfers that it names.
-        if let Some(record) = record.filter(|_| self.token.has_account_limit() && call.is_none()) {
+        if let Some(record) = record.filter(|_| self.token.has_account_limit() && call.is_none())
+            && !record.is_missed_deadline()
+        {
             self.fetch_receipt(record).await?;
         }
         Ok(first)
@@ -271,29 +304,23 @@ impl<'a> KeyAccess<'a> {
         call: Call,
         intent: Intent,
     ) -> Result<KeyStatus> {
-        let submission = (self.token.create_submission(key, call))
-            .with_guard(self.guard.clone())
-            .with_deadline(self.deadline.map(Rfc3339Time::to_unix_ms))
-            .with_accepted_height(self.accepted_height);
-        let submitter = &self.gateway.submitter;
+        let (submitter, submission) = (&self.gateway.submitter, self.create_submission(key, call));
         Ok(match intent {
             Intent::Pay => self.wait_for_status(&submitter.submit_call(submission)?).await,
-            Intent::Refuse => {
-                Box::pin(submitter.refuse_call(submission, self.get_timeout())).await?.into()
+            Intent::Refuse(cause) => {
+                Box::pin(submitter.refuse_call(submission, cause, self.get_timeout())).await?.into()
             }
         })
     }
 
+    fn create_submission(&self, key: &IdempotencyKey, call: Call) -> Submission {
+        (self.token.create_submission(key, call))
+            .with_guard(self.guard.clone())
+            .with_deadline(self.deadline.map(Rfc3339Time::to_unix_ms))
+    }
+
     async fn wait_for_status(&self, handle: &CallHandle) -> KeyStatus {
-        let resolution =
-            self.gateway.submitter.wait_for_resolution(handle, self.get_timeout()).await;
-        match resolution {
-            // This token's call under the same key may have a later deadline, and be on another gateway.
-            Some(Resolution::DeadlinePassed(owner)) if owner != Some(self.token.owner) => {
-                KeyStatus::Resolved(Resolution::Expired)
-            }
-            resolution => resolution.into(),
-        }
+        self.gateway.submitter.wait_for_resolution(handle, self.get_timeout()).await.into()
     }
 
     fn find_release1_call(&self) -> Result<Option<(&Release1Store, Location)>> {
@@ -330,11 +357,19 @@ impl KeyStatus {
     pub fn is_in_use(&self) -> bool {
         matches!(
             self,
-            Self::Pending | Self::Resolved(Resolution::Saved(_) | Resolution::Conflict(_))
+            Self::Pending
+                | Self::Resolved(
+                    Resolution::Saved(_) | Resolution::Conflict(_) | Resolution::DeadlinePassed(_)
+                )
         )
     }
 
     fn get_record(&self) -> Option<&CallRecord> {
-        if let Self::Resolved(Resolution::Saved(record)) = self { Some(record) } else { None }
+        match self {
+            Self::Resolved(Resolution::Saved(record) | Resolution::DeadlinePassed(record)) => {
+                Some(record)
+            }
+            _ => None,
+        }
     }
 }

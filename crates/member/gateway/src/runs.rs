@@ -95,8 +95,6 @@ struct Run {
     query: RunQuery,
     file: Arc<PaymentFile>,
     call: Call,
-    /// See [`KeyAccess::accepted_height`].
-    accepted_height: Height,
     payees: Mutex<PayeeCache>,
     turn: parking_lot::Mutex<Turn>,
     _reservation: Arc<Reservation>,
@@ -131,7 +129,6 @@ pub async fn submit_run(
     }
     let start = Instant::now();
     let run = Arc::new(Run {
-        accepted_height: gateway.submitter.get_status().height,
         gateway,
         caller,
         query,
@@ -164,12 +161,15 @@ impl Run {
     async fn resolve_call(self: &Arc<Self>) -> Result<RunOutcomes> {
         let mut access = self.create_access(convert_wait(self.query.wait_ms));
         // First, because the checks reveal balances and payments. `submit_call` makes the refusal final.
-        if self.caller.token.check_call(&self.call).is_err() {
+        if self.caller.token.check_call(&self.call).is_err() && !self.query.dry_run {
             return self.convert_status(access.submit_call(self.call.clone()).await?);
         }
         let status = access.find_status(&self.call).await?;
         if status.is_in_use() {
             return self.convert_status(status);
+        }
+        if self.query.dry_run {
+            access.check_dry_run(&self.call).await?;
         }
         if let Some(outcomes) = self.renew_guard(&mut access).await? {
             return Ok(outcomes);
@@ -246,7 +246,7 @@ impl Run {
     fn create_access(&self, timeout: Duration) -> KeyAccess<'_> {
         let mut access =
             KeyAccess::new(&self.gateway, &self.caller.token, &self.caller.key, timeout);
-        (access.accepted_height, access.deadline) = (self.accepted_height, self.query.deadline);
+        access.deadline = self.query.deadline;
         access
     }
 

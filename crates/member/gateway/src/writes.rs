@@ -10,8 +10,11 @@ use axum::http::request::Parts;
 use axum::{Extension, Json};
 use silverbrook_api::server::{Path, ProblemResponse, Query};
 use silverbrook_api::{ErrorCode, Problem, WaitQuery, convert_wait};
-use silverbrook_client::Rfc3339Time;
-use silverbrook_submitter::{CallRecord, IdempotencyKey, Resolution, UnsentReason};
+use silverbrook_client::{Rfc3339Time, UnpaidProof, UnpaidScope};
+use silverbrook_runs::format_time;
+use silverbrook_submitter::{
+    CallRecord, IdempotencyKey, RefusalCause, Resolution, UnsentReason, ZeroLegs,
+};
 use silverbrook_types::{Amount, Call, Operation};
 use utoipa::{IntoParams, ToSchema};
 
@@ -21,8 +24,8 @@ use crate::call_log::{CallEvent, CallLog};
 use crate::keys::{KeyAccess, KeyStatus};
 use crate::late_results::log_result_later;
 use crate::reads::{READ_TIMEOUT, describe_client_error};
-use crate::settlement::ZeroLegs;
-use crate::state::Gateway;
+use crate::settlement::insert_zero_results;
+use crate::state::{Gateway, GatewayState};
 use crate::tokens::Token;
 
 #[derive(IntoParams)]
@@ -62,20 +65,20 @@ pub async fn submit_transfers(
     Query(query): Query<WaitQuery>,
     body: Result<Json<TransferList>, JsonRejection>,
 ) -> Saved {
-    let Json(mut list) =
+    let Json(list) =
         body.map_err(|rejection| Problem::new(ErrorCode::Malformed, rejection.body_text()))?;
     let has_zero = list.transfers.iter().any(|transfer| transfer.amount == Amount(0));
     let posted_call = has_zero.then(|| Call::from(list.clone()));
-    let zero_legs = ZeroLegs::remove_from(&mut list.transfers);
     caller.log_call(&gateway, CallEvent::Transfers { transfers: &list.transfers })?;
-    let deadline = list.deadline;
-    match (caller.submit_call(&gateway, list.into(), deadline, query).await, posted_call) {
-        // Commands and earlier releases send the legs of zero. The key is used, so this pays nothing.
+    let (deadline, mut call) = (list.deadline, Call::from(list));
+    let zero_legs = ZeroLegs::remove_from(&mut call);
+    match (caller.submit_call(&gateway, call, deadline, query).await, posted_call) {
+        // Files and earlier releases send the legs of zero. The key is used, so this pays nothing.
         (Err(problem), Some(call)) if problem.code == ErrorCode::RequestConflict => {
             Box::pin(caller.submit_call(&gateway, call, deadline, query)).await
         }
         (result, _) => result.map(|mut saved| {
-            zero_legs.insert_results(&mut saved.results);
+            insert_zero_results(&zero_legs, &mut saved.results);
             saved
         }),
     }
@@ -219,7 +222,21 @@ fn parse_key(text: &str) -> Result<IdempotencyKey, Problem> {
         .map_err(|error| Problem::new(ErrorCode::Malformed, format!("Idempotency-Key: {error}")))
 }
 
-pub fn convert_status(gateway: &Gateway, status: KeyStatus) -> Result<Arc<CallRecord>, Problem> {
+/// Adds the period of a saved refusal to the 403 `problem`.
+pub fn describe_refusal(problem: Problem, proof: UnpaidProof) -> Problem {
+    let UnpaidScope::Call { until_ms } = proof.get_scope() else { return problem };
+    let detail = format!(
+        "{}; the key is unpaid, and every gateway refuses this same call until {}",
+        problem.detail,
+        format_time(until_ms)
+    );
+    Problem { detail, refused_until_ms: Some(until_ms), ..problem }
+}
+
+pub fn convert_status(
+    gateway: &GatewayState,
+    status: KeyStatus,
+) -> Result<Arc<CallRecord>, Problem> {
     Err(match status {
         KeyStatus::Resolved(Resolution::Saved(record)) => return Ok(record),
         KeyStatus::Unused => {
@@ -242,19 +259,31 @@ pub fn convert_status(gateway: &Gateway, status: KeyStatus) -> Result<Arc<CallRe
             Problem::new(ErrorCode::RequestExpired, detail).with_retry_after(0)
         }
         KeyStatus::Resolved(Resolution::DeadlinePassed(_)) => {
-            let detail = "the ledger's time has passed the call's deadline, and its key is unused, so \
-                no attempt with that deadline executes";
+            let detail = "a call with this key has missed its deadline, so no call with this key ever \
+                executes; to pay late, use a new key";
             Problem::new(ErrorCode::DeadlinePassed, detail)
         }
-        KeyStatus::Resolved(Resolution::Refused) => {
-            let detail = "a gateway has refused this key with 403 meanwhile, so this attempt never \
-                executes; posting it again is a new call";
-            Problem::new(ErrorCode::RequestExpired, detail).with_retry_after(0)
+        KeyStatus::Resolved(Resolution::Refused(cause, proof)) => {
+            let problem = match cause {
+                RefusalCause::Permission => Problem::new(
+                    ErrorCode::Forbidden,
+                    "a gateway has refused this call, for which the token lacked a permission",
+                ),
+                RefusalCause::CallLimit => Problem::new(
+                    ErrorCode::LimitExceeded,
+                    "a gateway has refused this call, which exceeded the token's limit per call",
+                ),
+                RefusalCause::DailyLimit { spent, limit } => Problem::new(
+                    ErrorCode::LimitExceeded,
+                    UnsentReason::DailyLimit { spent, limit },
+                ),
+            };
+            describe_refusal(problem, proof)
         }
         KeyStatus::Resolved(Resolution::Unsent(reason)) => match reason {
             UnsentReason::Backslash => Problem::new(ErrorCode::Malformed, reason),
             UnsentReason::Release1MayPay => Problem::new(ErrorCode::HistoryPruned, reason),
-            UnsentReason::TooManyRefusals => {
+            UnsentReason::TooManyRefusals | UnsentReason::DailyLimit { .. } => {
                 Problem::new(ErrorCode::Overloaded, reason).with_retry_after(RETRY_AFTER_MS)
             }
         },
@@ -272,13 +301,6 @@ pub fn convert_status(gateway: &Gateway, status: KeyStatus) -> Result<Arc<CallRe
                 member's validator, or run `history refill` on a wiped one, and retry this key. Otherwise \
                 check the feed before you pay under a new UUIDv7 key";
             Problem::new(ErrorCode::HistoryPruned, detail)
-        }
-        KeyStatus::Resolved(Resolution::LimitExceeded { spent, limit }) => {
-            let detail = format!(
-                "the call would exceed the token's daily limit of {limit}, of which {spent} is \
-                 used; this call changed nothing"
-            );
-            Problem::new(ErrorCode::LimitExceeded, detail)
         }
     })
 }

@@ -5,7 +5,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use silverbrook_client::{ClientError, get_unix_time_ms};
-use silverbrook_types::limits::MAX_EXPIRY_MS;
 use silverbrook_types::{Amount, KeyDigest};
 
 use crate::cache::{AcceptedCall, LaneCursor};
@@ -32,12 +31,7 @@ impl State {
         let mut pending = self.pending.lock();
         let entry = match pending.entry(submission.key) {
             // Even other contents wait, because the ledger may have those from another writer.
-            Entry::Occupied(entry) => {
-                return Ok(CallHandle::new(
-                    CallState::Pending(entry.get().clone()),
-                    Some(&submission),
-                ));
-            }
+            Entry::Occupied(entry) => return Ok(CallHandle::join_call(entry.get(), submission)),
             Entry::Vacant(entry) => entry,
         };
         if let Some(record) = self.find_record(submission.iterate_keys())? {
@@ -57,7 +51,7 @@ impl State {
             earlier.as_ref().map_or(0, AcceptedCall::get_latest_expiry_ms);
         let accepted_ms = earlier.map(|call| call.accepted_ms);
         let view = *self.view.borrow();
-        submission.extension.accepted_height.get_or_insert(view.cursor.height);
+        submission.extension.accepted_height = Some(view.cursor.height);
         let accepted = AcceptedCall {
             expiry_ms: (self.compute_call_expiry_ms(&submission))
                 .min(self.find_deadline_timestamp_ms(&submission).unwrap_or(u64::MAX)),
@@ -66,8 +60,10 @@ impl State {
         };
         let spent = self.read_spent_amount(accepted.submission.limit.map(|(budget, _)| budget))?;
         if view.is_caught_up
-            && let Some(refusal @ (Resolution::Pruned | Resolution::LimitExceeded { .. })) =
-                self.find_unsent_resolution(&accepted, view.cursor, spent)?
+            && let Some(
+                refusal
+                @ (Resolution::Pruned | Resolution::Unsent(UnsentReason::DailyLimit { .. })),
+            ) = self.find_unsent_resolution(&accepted, view.cursor, spent)?
         {
             let call = PendingCall::new(accepted);
             call.set_resolution(refusal);
@@ -91,14 +87,13 @@ impl State {
         Ok(CallHandle::new(CallState::Pending(call.clone()), Some(call.submission())))
     }
 
-    /// A request executes only in the `MAX_EXPIRY_MS` before its expiry. So a call that spends from a
-    /// budget executes on that budget's day by the ledger's time, whatever the local clock shows.
-    fn compute_call_expiry_ms(&self, submission: &Submission) -> u64 {
+    /// A call that spends from a budget expires with that budget's day. [`Self::needs_later_time`] keeps it out
+    /// of the previous one, whatever the local clock shows.
+    pub(crate) fn compute_call_expiry_ms(&self, submission: &Submission) -> u64 {
         let expiry_ms = self.client.compute_expiry_ms(self.config.expiry);
         let Some((budget, _)) = submission.limit else { return expiry_ms };
-        let (clock, day_ms) = (self.client.epochs().get_clock(), budget.get_period_ms());
-        let earliest_ms = clock.to_timestamp_ms(day_ms.start) + MAX_EXPIRY_MS;
-        expiry_ms.max(earliest_ms).min(clock.to_timestamp_ms(day_ms.end) - 1)
+        let end_ms = self.client.epochs().get_clock().to_timestamp_ms(budget.get_period_ms().end);
+        expiry_ms.min(end_ms - 1)
     }
 
     /// The answer for a call that must not be signed, if its key is unused at `checked`.
@@ -125,16 +120,20 @@ impl State {
             Some(Resolution::Unsent(UnsentReason::Release1MayPay))
         } else if submission.extension.has_backslash {
             Some(Resolution::Unsent(UnsentReason::Backslash))
-        } else if let Some(resolution) = self.find_expiry(accepted, checked.timestamp_ms) {
-            Some(resolution)
-        } else if submission.limit.is_some_and(|(budget, _)| self.is_budget_pruned(budget))
+        } else if let Some(refusal) = self.find_refusal(submission, checked)? {
+            Some(refusal)
+        } else if self.has_missed_deadline(submission, checked) {
+            // The sender saves the miss instead of the call.
+            None
+        } else if accepted.prove_expiry(checked).is_some()
+            || submission.limit.is_some_and(|(budget, _)| self.is_budget_pruned(budget))
             || self.is_guard_outdated(&submission.extension.guard, checked)?
         {
             Some(Resolution::Expired)
         } else {
             let total = spent.0.saturating_add(sum_amounts(submission.operations()).0);
             let exceeded = submission.limit.filter(|(_, limit)| total > limit.0);
-            exceeded.map(|(_, limit)| Resolution::LimitExceeded { spent, limit })
+            exceeded.map(|(_, limit)| Resolution::Unsent(UnsentReason::DailyLimit { spent, limit }))
         })
     }
 
@@ -205,7 +204,11 @@ impl State {
             match call.wait_for_resolution().await {
                 Some(Resolution::Saved(_)) => break,
                 // Its holder records a refusal next, which is confirmed instead.
-                Some(Resolution::LimitExceeded { .. }) if handle.is_own(call) => break,
+                Some(Resolution::Unsent(UnsentReason::DailyLimit { .. }))
+                    if handle.is_own(call) =>
+                {
+                    break;
+                }
                 _ => _ = self.wait_for_confirmation().await,
             }
             let submission = call.submission();

@@ -78,14 +78,14 @@ async fn run_barriers_with_limit(state: &State, max_polled_validators: usize) ->
 #[cfg(test)]
 mod tests {
     use futures_util::future::join_all;
-    use silverbrook_client::{DEFAULT_EXPIRY, RequestSigner};
+    use silverbrook_client::{Client, DEFAULT_EXPIRY, RequestSigner};
     use silverbrook_mock_ledger::Behaviour::{self, *};
     use silverbrook_mock_ledger::{MockLedger, create_transfer, start_ledger};
     use silverbrook_types::{Height, TransferKey, ValidatorIndex};
     use tokio::time::timeout;
 
     use super::*;
-    use crate::{KeyCache, SubmitterConfig};
+    use crate::{KeyCache, Submitter, SubmitterConfig};
 
     const TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -126,6 +126,19 @@ mod tests {
             assert_eq!(heights, Some(vec![Height(1 + placeholder_count); 100]));
             assert_eq!(ledger.records.lock().executed.len() as u64, 1 + placeholder_count);
         }
+    }
+
+    #[tokio::test]
+    async fn barrier_of_a_client_with_one_url_saves_a_placeholder() {
+        let (ledger, client, _) = start_ledger([Honest; 4]).await;
+        let mut urls = vec![String::new(); 4];
+        urls[0] = client.endpoints()[0].url().to_string();
+        let client = Client::new(ledger.genesis.clone(), &urls).unwrap();
+        let signer = RequestSigner::new(&client, TransferKey::from_seed(&[0; 32])).unwrap();
+        let directory = tempfile::tempdir().unwrap();
+        let cache = KeyCache::open(directory.path()).unwrap();
+        let submitter = Submitter::start(client, signer, cache, SubmitterConfig::default());
+        assert_eq!(submitter.unwrap().confirm_height(TIMEOUT).await.unwrap(), Height(1));
     }
 
     #[tokio::test]

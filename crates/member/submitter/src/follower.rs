@@ -7,7 +7,9 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use silverbrook_api::{Cursor, Problem};
 use silverbrook_client::{ClientError, EpochId, LaneReader, VerifiedPage, get_unix_time_ms};
 use silverbrook_types::limits::MAX_EXPIRY_MS;
-use silverbrook_types::{Height, KeyDigest, KeyPage, Lane, LaneStart, LedgerClock, Outcome};
+use silverbrook_types::{
+    Amount, Height, KeyDigest, KeyPage, Lane, LaneStart, LedgerClock, Outcome,
+};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
@@ -91,6 +93,12 @@ pub(crate) async fn follow_lane(state: Arc<State>) -> Result<()> {
 }
 
 impl State {
+    /// Whether `gap` is filled by now, or a validator has some of its history.
+    pub(crate) async fn is_gap_closing(&self, gap: Gap) -> bool {
+        probe_gap(&create_probe_reader(self), gap).await.is_some()
+            || self.view.borrow().cursor.gap != Some(gap)
+    }
+
     /// Completes once the cache has caught up, at `height` or above.
     pub(crate) async fn wait_for_height(&self, height: Height) {
         let is_reached = |view: &LaneView| view.is_caught_up && view.cursor.height >= height;
@@ -294,8 +302,8 @@ async fn probe_gap(reader: &LaneReader, gap: Gap) -> Option<LaneStart> {
     }
 }
 
-/// The lane has no amounts, so a partly rejected call needs its receipt while its budget is in use.
-/// It counts in full if that is pruned. `latest_ms` is the timestamp of the newest height.
+/// The lane has no amounts, so a partly rejected call needs its receipt while its budget is in use, or the
+/// feed if that is pruned. `latest_ms` is the timestamp of the newest height.
 async fn deduct_rejected_amounts(
     state: &State,
     records: &mut Records,
@@ -314,7 +322,10 @@ async fn deduct_rejected_amounts(
                 let read =
                     state.client.get_call_receipt(state.signer.member(), position, RECEIPT_TIMEOUT);
                 let call = match read.await {
-                    Err(ClientError::Pruned(_)) => return Ok(()),
+                    Err(ClientError::Pruned(_)) => {
+                        *amount = read_applied_amount(state, position, outcomes.len()).await?;
+                        return Ok(());
+                    }
                     result => result?,
                 };
                 let executed = call.receipt().leaf.call.operations.iter().zip(&*outcomes);
@@ -325,6 +336,23 @@ async fn deduct_rejected_amounts(
         }
     }
     stream::iter(deductions).buffer_unordered(MAX_CONCURRENT_RECEIPTS).try_collect().await
+}
+
+/// The sum of the applied transfers among the `operation_count` operations at `position`. The validator that
+/// keeps the lane of a pruned height keeps its feed too.
+async fn read_applied_amount(
+    state: &State,
+    position: Cursor,
+    operation_count: usize,
+) -> Result<Amount> {
+    let reader = LaneReader::new(&state.client, state.signer.member(), Lane::Keys);
+    let start = LaneStart { after: position.height.previous(), since_ms: 0 };
+    let VerifiedPage { page, .. } = reader.read_feed_page(start, Some(1)).await?;
+    let indices = position.index..position.index + operation_count as u32;
+    let links = page.links.iter().filter(|link| link.height == position.height);
+    let applied = (links.flat_map(|link| &link.entries))
+        .filter(|entry| indices.contains(&entry.index) && entry.outcome == Outcome::Applied);
+    Ok(Amount(applied.fold(0, |sum: u64, entry| sum.saturating_add(entry.transfer.amount.0))))
 }
 
 fn convert_page(page: KeyPage, clock: &LedgerClock) -> Records {
@@ -338,7 +366,10 @@ fn convert_page(page: KeyPage, clock: &LedgerClock) -> Records {
                         if record.request_id == request.id =>
                     {
                         // Without the amount, so that the budget counts the call once.
-                        let annotation = record.get_owner().map(Annotation::Owner);
+                        let annotation = match record.is_missed_deadline() {
+                            true => record.annotation,
+                            false => record.get_owner().map(Annotation::Owner),
+                        };
                         records.push((call.key, CallRecord { annotation, ..record.clone() }));
                         continue;
                     }

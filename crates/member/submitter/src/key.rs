@@ -128,6 +128,12 @@ impl IdempotencyKey {
         })
     }
 
+    /// The digest of the canonical form outside any namespace. `None` for a key that is in none.
+    pub(crate) fn compute_plain_digest(&self) -> Option<KeyDigest> {
+        let plain = self.namespace.map(|_| Self { namespace: None, ..self.clone() })?;
+        Some(plain.compute_alias_digest().unwrap_or_else(|| plain.compute_digest()))
+    }
+
     pub(crate) fn compute_related_digest(&self) -> Option<RelatedDigest> {
         let compute_escaped = |text: &str| self.compute_text_digest(ESCAPED_KEY_DOMAIN, text);
         match self.alias.as_ref()? {

@@ -30,7 +30,9 @@ mod refusal;
 mod restart;
 mod retention;
 mod sender;
+mod zero_legs;
 
+use std::borrow::Cow;
 use std::collections::HashMap;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
@@ -60,8 +62,10 @@ pub use self::record::{
     sum_amounts,
 };
 use self::refusal::Refusals;
+pub use self::refusal::{REFUSAL_PERIOD_MS, RefusalCause};
 pub use self::release1::{Release1Database, convert_to_release1};
 use self::retention::UnknownKey;
+pub use self::zero_legs::ZeroLegs;
 
 pub const DEFAULT_KEY_RETENTION_DAYS: u16 = 30;
 /// The report that a call is pending or saved waits this long for the disk. It is true without the write too.
@@ -312,7 +316,6 @@ impl Submitter {
         }
         if found.is_none() {
             state.quorum.check_clock(state.config.expiry)?;
-            let timestamp_ms = state.view.borrow().cursor.timestamp_ms;
             let accepted = state.cache.read_accepted_call(digest)?;
             let accepted_ms = accepted.as_ref().map(|call| call.accepted_ms);
             let unknown = UnknownKey { time_ms: key.get_time_ms(), call, accepted_ms };
@@ -322,8 +325,8 @@ impl Submitter {
                     Some(CallState::Resolved(Resolution::Unsent(UnsentReason::Release1MayPay)))
                 }
                 false => accepted
-                    .and_then(|call| state.find_expiry(&call, timestamp_ms))
-                    .map(CallState::Resolved),
+                    .and_then(|call| call.prove_expiry(checked))
+                    .map(|_| CallState::Resolved(Resolution::Expired)),
             };
         }
         Ok(found.map(|found| CallHandle::new(found, None)))
@@ -331,14 +334,30 @@ impl Submitter {
 
     /// `None` if the answer is unknown after `timeout`. A pending call is then stored, and a later
     /// process on the same cache resumes it. Also `None` for a call with an expiry from a wrong clock,
-    /// which is not sent again.
+    /// which is not sent again, and for a key whose pruned history a validator has just begun to serve.
     pub async fn wait_for_resolution(
         &self,
         handle: &CallHandle,
         timeout: Duration,
     ) -> Option<Resolution> {
         let start = tokio::time::Instant::now();
-        let resolution = self.state.resolve_handle(handle, timeout).await;
+        let (get_timeout, mut handle) =
+            (|| timeout.saturating_sub(start.elapsed()), Cow::Borrowed(handle));
+        let gap = self.state.view.borrow().cursor.gap;
+        let mut resolution = self.state.resolve_handle(&handle, timeout).await;
+        while resolution == Some(Resolution::Expired)
+            && !get_timeout().is_zero()
+            && let Some(submission) = handle.deferred.as_deref()
+            && let Ok(admitted) = self.submit_call(submission.clone())
+        {
+            handle = Cow::Owned(admitted);
+            resolution = self.state.resolve_handle(&handle, get_timeout()).await;
+        }
+        if let (Some(Resolution::Pruned), Some(gap)) = (&resolution, gap)
+            && self.state.is_gap_closing(gap).await
+        {
+            return None;
+        }
         match (&resolution, &handle.state) {
             (None, CallState::Pending(call)) => {
                 _ = tokio::time::timeout(
@@ -348,16 +367,17 @@ impl Submitter {
                 .await;
                 None
             }
-            (Some(Resolution::LimitExceeded { .. }), CallState::Pending(call))
-                if handle.is_own(call) =>
-            {
-                let timeout = timeout.saturating_sub(start.elapsed());
-                match self.refuse_call(call.submission().clone(), timeout).await {
-                    Ok(Some(Resolution::Refused)) => resolution,
-                    result => result.unwrap_or(Some(Resolution::Expired)),
-                }
+            (
+                &Some(Resolution::Unsent(UnsentReason::DailyLimit { spent, limit })),
+                CallState::Pending(call),
+            ) if handle.is_own(call) => {
+                let (cause, timeout) = (RefusalCause::DailyLimit { spent, limit }, get_timeout());
+                let refusal = self.refuse_call(call.submission().clone(), cause, timeout).await;
+                refusal.unwrap_or(Some(Resolution::Expired))
             }
-            (Some(Resolution::LimitExceeded { .. }), _) => Some(Resolution::Expired),
+            (Some(Resolution::Unsent(UnsentReason::DailyLimit { .. })), _) => {
+                Some(Resolution::Expired)
+            }
             _ => resolution,
         }
     }
@@ -380,6 +400,32 @@ impl Submitter {
                 }
             }
         }
+    }
+
+    /// What the checks of a real call would answer now instead of sending `submission`, apart from a use of its
+    /// key. It writes nothing, so [`Resolution::Expired`] stands for a passed deadline, and
+    /// [`UnsentReason::DailyLimit`] for its refusal.
+    pub async fn predict_resolution(
+        &self,
+        submission: &Submission,
+        timeout: Duration,
+    ) -> Result<Option<Resolution>> {
+        let state = &self.state;
+        state.check_signer()?;
+        self.check_rules(&submission.call)?;
+        let checked = state.view.borrow().cursor;
+        if let Some(refusal @ Resolution::Refused(..)) = state.find_refusal(submission, checked)? {
+            return Ok(Some(refusal));
+        }
+        let now_ms = state.client.get_timestamp_ms().max(checked.timestamp_ms);
+        if state.find_deadline_timestamp_ms(submission).is_some_and(|time_ms| now_ms > time_ms) {
+            return Ok(Some(Resolution::Expired));
+        }
+        let Some((budget, limit)) = submission.limit else { return Ok(None) };
+        let spent = self.read_spending(budget.owner, timeout).await?;
+        let total = spent.0.saturating_add(sum_amounts(submission.operations()).0);
+        let reason = UnsentReason::DailyLimit { spent, limit };
+        Ok((total > limit.0).then_some(Resolution::Unsent(reason)))
     }
 
     /// Fails if `call` needs a later rules version than the ledger has.
@@ -494,7 +540,7 @@ impl State {
             quorum: QuorumMonitor::default(),
             barrier: HeightBarrier::default(),
             time_probe: Default::default(),
-            refusals: Refusals::new(cached_height),
+            refusals: Refusals::new(cached_height, cursor.timestamp_ms),
             checkpoints: Checkpoints::new(stored_height),
             follower_error: Mutex::default(),
             failure: SetOnce::new(),

@@ -7,7 +7,7 @@ use silverbrook_types::{Call, ContentDigest, Operation};
 use tokio::sync::SetOnce;
 
 use crate::cache::AcceptedCall;
-use crate::{CallRecord, Resolution, Submission};
+use crate::{CallRecord, Resolution, Submission, UnsentReason};
 
 /// A submission or a look-up, whose answer [`Submitter::wait_for_resolution`] gives.
 ///
@@ -17,6 +17,9 @@ pub struct CallHandle {
     pub(crate) state: CallState,
     /// What the holder submitted, unless it only looked the key up.
     submitted: Option<SubmissionSummary>,
+    /// The holder's call, if it waits behind a different one with its key. It is admitted if that leaves the key
+    /// unused.
+    pub(crate) deferred: Option<Arc<Submission>>,
 }
 
 #[derive(Clone, PartialEq, Eq)]
@@ -43,7 +46,13 @@ pub(crate) struct PendingCall(Arc<(AcceptedCall, SetOnce<Option<Resolution>>)>);
 
 impl CallHandle {
     pub(crate) fn new(state: CallState, submission: Option<&Submission>) -> Self {
-        Self { state, submitted: submission.map(SubmissionSummary::new) }
+        Self { state, submitted: submission.map(SubmissionSummary::new), deferred: None }
+    }
+
+    /// For a `submission` whose key is pending as `call`.
+    pub(crate) fn join_call(call: &PendingCall, submission: Submission) -> Self {
+        let handle = Self::new(CallState::Pending(call.clone()), Some(&submission));
+        Self { deferred: (!handle.is_own(call)).then(|| Arc::new(submission)), ..handle }
     }
 
     /// Whether `call` equals what the holder submitted.
@@ -62,15 +71,18 @@ impl CallHandle {
             CallState::Pending(call) => (call.get_resolution()?, self.is_own(call)),
         };
         Some(match (resolution, &self.submitted) {
+            (Resolution::Saved(record), _) if record.is_missed_deadline() => {
+                Resolution::DeadlinePassed(record.clone())
+            }
             (Resolution::Saved(record), Some(own)) if !own.is_content_of(record, client) => {
                 Resolution::Conflict(record.clone())
             }
             // Another call was refused, so the key is free and the holder's call was never sent.
-            (Resolution::LimitExceeded { .. } | Resolution::Refused, _) if !is_own => {
+            (Resolution::Unsent(UnsentReason::DailyLimit { .. }) | Resolution::Refused(..), _)
+                if !is_own =>
+            {
                 Resolution::Expired
             }
-            // The holder's own deadline may be later.
-            (Resolution::DeadlinePassed(_), Some(_)) if !is_own => Resolution::Expired,
             _ => resolution.clone(),
         })
     }

@@ -4,13 +4,13 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use silverbrook_client::get_unix_time_ms;
+use silverbrook_client::{UnpaidProof, get_unix_time_ms};
 use silverbrook_types::{
     Amount, Call, ContentDigest, Digest, Height, KeyDigest, Operation, Outcome, RequestId, encode,
 };
 
 use crate::key::RelatedDigest;
-use crate::{CallGuard, IdempotencyKey};
+use crate::{CallGuard, IdempotencyKey, RefusalCause};
 
 pub(crate) const DAY_MS: u64 = 86_400_000;
 
@@ -40,14 +40,17 @@ pub(crate) struct SubmissionExtension {
     pub related: Option<RelatedDigest>,
     /// A field of format version 4, which the stored encoding keeps.
     _may_be_hash: bool,
-    /// A refusal of the key above this height abandons the call. `None` until it is admitted.
+    /// The height of the cache when the call was admitted. `None` until then.
     pub accepted_height: Option<Height>,
-    /// Its request has a placeholder instead of the call.
-    is_refusal: bool,
+    /// With a cause, its request has a placeholder instead of the call. No refusal is stored, and `None` has
+    /// the encoding of the flag that format version 5 had here.
+    refusal: Option<RefusalCause>,
     /// See [`IdempotencyKey::has_backslash`].
     pub has_backslash: bool,
     /// See [`Submission::with_deadline`].
     pub deadline_ms: Option<u64>,
+    /// See [`IdempotencyKey::compute_plain_digest`].
+    pub plain_key: Option<KeyDigest>,
 }
 
 /// Who submitted a call. It is stored with a pending call, and not sent to the ledger.
@@ -85,6 +88,8 @@ pub enum Annotation {
     Alias = 3,
     /// This call has a placeholder, or is an alias of one that has. It leaves its key unused.
     Refusal = 4,
+    /// This call has no operations, and its key is a digest of the refused call's owner, key and contents.
+    RefusedCall(RefusalCause) = 5,
     /// This call has a placeholder, and uses up the key of an owner's call that has missed its deadline.
     MissedDeadline(Option<Owner>) = 6,
 }
@@ -108,19 +113,17 @@ pub enum Resolution {
     Saved(Arc<CallRecord>),
     /// No request of this submitter executes it. Submitting it again is safe.
     Expired,
-    /// The ledger's time has passed the call's deadline, and its key is unused. No writer's attempt with that
-    /// deadline executes. It has the call's owner, because a look-up may find another owner's call.
-    DeadlinePassed(Option<Owner>),
+    /// The ledger has a missed deadline as the key's result, so no call with that key ever executes. The record
+    /// is that of a placeholder, and may have another owner.
+    DeadlinePassed(Arc<CallRecord>),
     /// The ledger has the key with other contents.
     Conflict(Arc<CallRecord>),
     /// The key was used and its result is no longer kept, or an earlier use would be in history that is
     /// not available.
     Pruned,
-    /// The ledger shows that the owner has spent too much of the day's `limit` for this call, and has
-    /// saved its refusal.
-    LimitExceeded { spent: Amount, limit: Amount },
-    /// A refusal of the key was saved after the call was accepted, so this attempt never executes.
-    Refused,
+    /// The ledger has a refusal of this call. Its key is unused, and no writer signs a call with the same owner,
+    /// key and contents for [`REFUSAL_PERIOD_MS`](crate::REFUSAL_PERIOD_MS).
+    Refused(RefusalCause, UnpaidProof),
     /// The ledger lacks the key, and this attempt changed nothing.
     Unsent(UnsentReason),
 }
@@ -140,6 +143,10 @@ pub enum UnsentReason {
          transfer` once, and then repeat the same key"
     )]
     Release1MayPay,
+    /// A refusal follows, so [`Submitter::wait_for_resolution`](crate::Submitter::wait_for_resolution) never
+    /// returns this.
+    #[error("the call would exceed the token's daily limit of {limit}, of which {spent} is used")]
+    DailyLimit { spent: Amount, limit: Amount },
 }
 
 impl Submission {
@@ -148,6 +155,7 @@ impl Submission {
             alias: key.compute_alias_digest(),
             related: key.compute_related_digest(),
             has_backslash: key.has_backslash(),
+            plain_key: key.compute_plain_digest(),
             ..Default::default()
         };
         let (key, key_time_ms) = (key.compute_digest(), key.get_time_ms());
@@ -194,30 +202,23 @@ impl Submission {
         self
     }
 
-    /// No batch whose timestamp is after the Unix time `deadline_ms` executes the call. The ledger does not
-    /// record the deadline, so every attempt of a key should have the same one.
+    /// No batch whose timestamp is after the Unix time `deadline_ms` executes the call. Once the
+    /// ledger's time has passed it, the miss is saved as the key's result.
     #[must_use]
     pub fn with_deadline(mut self, deadline_ms: Option<u64>) -> Self {
         self.extension.deadline_ms = deadline_ms;
         self
     }
 
-    /// For a call that its caller accepted when the cache was at `height`, and submits later or again.
-    #[must_use]
-    pub fn with_accepted_height(mut self, height: Height) -> Self {
-        self.extension.accepted_height = Some(height);
-        self
-    }
-
     /// It keeps the call, which decides what an earlier use of the key means.
-    pub(crate) fn into_refusal(mut self) -> Self {
+    pub(crate) fn into_refusal(mut self, cause: RefusalCause) -> Self {
         (self.limit, self.extension.guard) = (None, CallGuard::default());
-        (self.extension.is_refusal, self.extension.deadline_ms) = (true, None);
+        (self.extension.refusal, self.extension.deadline_ms) = (Some(cause), None);
         self
     }
 
     pub(crate) fn is_refusal(&self) -> bool {
-        self.extension.is_refusal
+        self.extension.refusal.is_some()
     }
 
     /// `None` also for a call that format version 3 or earlier stored.
@@ -245,20 +246,16 @@ impl Submission {
 
     /// The calls that stand for the submission in a request.
     pub(crate) fn create_calls(&self) -> impl Iterator<Item = Call> + use<> {
-        let create_call = |key, annotation| Call {
-            key: Some(key),
-            annotation: encode(&annotation),
-            ..Call::default()
+        let (call, alias_annotation) = match self.is_refusal() {
+            true => (create_placeholder(self.key, Annotation::Refusal), Annotation::Refusal),
+            false => (self.call.clone(), Annotation::Alias),
         };
-        let (call, alias_annotation) = if self.is_refusal() {
-            let operations = self.operations().to_vec();
-            (Call { operations, ..create_call(self.key, Annotation::Refusal) }, Annotation::Refusal)
-        } else {
-            (self.call.clone(), Annotation::Alias)
-        };
-        let alias = self.extension.alias.map(|key| create_call(key, alias_annotation));
+        let alias = self.extension.alias.map(|key| create_empty_call(key, alias_annotation));
+        let refused_call = self.extension.refusal.map(|cause| {
+            create_empty_call(self.compute_refusal_digest(), Annotation::RefusedCall(cause))
+        });
         let guards = self.extension.guard.create_calls(self.key);
-        std::iter::once(call).chain(alias).chain(guards)
+        std::iter::once(call).chain(alias).chain(refused_call).chain(guards)
     }
 
     /// The calls that save a missed deadline as the result of the key.
@@ -283,13 +280,6 @@ pub fn sum_amounts<'a>(operations: impl IntoIterator<Item = &'a Operation>) -> A
     Amount(transfers.fold(0, |sum: u64, transfer| sum.saturating_add(transfer.amount.0)))
 }
 
-impl Resolution {
-    /// Whether the attempt has ended with its key unused, because its time ran out.
-    pub fn is_expired(&self) -> bool {
-        matches!(self, Self::Expired | Self::DeadlinePassed(_))
-    }
-}
-
 impl Owner {
     pub fn from_name(name: &str) -> Self {
         let KeyDigest(digest) = KeyDigest::compute("spender", &name);
@@ -302,7 +292,7 @@ impl Annotation {
         match self {
             Self::Spending(Budget { owner, .. }, _) | Self::Owner(owner) => Some(owner),
             Self::MissedDeadline(owner) => owner,
-            Self::Alias | Self::Refusal => None,
+            Self::Alias | Self::Refusal | Self::RefusedCall(_) => None,
         }
     }
 
@@ -332,6 +322,11 @@ impl CallRecord {
     /// `None` if a command or an earlier release made the call.
     pub fn get_owner(&self) -> Option<Owner> {
         self.annotation?.get_owner()
+    }
+
+    /// Whether this is the record of a missed deadline, and not of a caller's operations.
+    pub fn is_missed_deadline(&self) -> bool {
+        matches!(self.annotation, Some(Annotation::MissedDeadline(_)))
     }
 
     /// What the call adds to a budget.

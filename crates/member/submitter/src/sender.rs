@@ -16,7 +16,10 @@ use tokio::time::{Instant, interval_at, sleep, sleep_until, timeout};
 
 use crate::budget::{BUDGET_GUARD_COUNT, BudgetGuard, GuardSlot, send_budget_groups};
 use crate::cache::LaneCursor;
-use crate::{Annotation, Budget, CallRecord, PendingCall, Resolution, Result, State, sum_amounts};
+use crate::{
+    Annotation, Budget, CallRecord, PendingCall, Resolution, Result, State, Submission,
+    UnsentReason, sum_amounts,
+};
 
 /// Least time before a request is replaced without a proof that it cannot be ordered.
 const MIN_SIGNING_INTERVAL: Duration = Duration::from_millis(1_500);
@@ -54,8 +57,8 @@ pub(crate) async fn send_calls(state: Arc<State>, mut calls: Queue) -> Result<()
     while let Some(call) = calls.recv().await {
         // The lane resolves a refusal, later than a receipt does a payment, so they share no request.
         let budget = get_budget(&call);
-        let is_urgent = budget.is_none() && call.submission().is_urgent();
-        let class = (budget, call.submission().is_refusal(), is_urgent);
+        let urgency = call.submission().find_urgency_class().filter(|_| budget.is_none());
+        let class = (budget, call.submission().is_refusal(), urgency);
         let queue = queues.entry(class).or_insert_with(|| {
             let (queue, receiver) = mpsc::unbounded_channel();
             match budget {
@@ -131,9 +134,17 @@ async fn send_request(
     // A call that is still unresolved after `checked` was read has an unused key at that height.
     let (unresolved, budget) = (calls, calls.first().and_then(get_budget));
     let spent = state.read_spent_amount(budget)?;
-    let calls = &select_calls(state, calls, (checked, spent), request_ids).await?;
+    let (missed, payable): (Vec<_>, Vec<_>) = (select_calls(state, calls, (checked, spent))
+        .await?)
+        .into_iter()
+        .partition(|call| state.has_missed_deadline(call.submission(), checked));
+    // Only the lane resolves a missed deadline, so its record shares no request with a payment.
+    let is_miss = payable.is_empty();
+    let (calls, budget) = if is_miss { (&missed, None) } else { (&payable, budget) };
     // This expiry may have passed. The request then makes an idle ledger certify a later time.
-    let Some(expiry_ms) = calls.iter().map(|call| call.accepted().expiry_ms).min() else {
+    let Some(expiry_ms) =
+        calls.iter().map(|call| state.select_expiry_ms(call.accepted(), checked)).min()
+    else {
         if unresolved
             .iter()
             .any(|it| !it.is_resolved() && state.needs_later_time(it.accepted(), checked))
@@ -145,10 +156,13 @@ async fn send_request(
     state.wait_for_recent_check().await;
     let guard = budget.map(|budget| state.select_budget_guard((budget, spent), calls, slot));
     let guard_calls = guard.as_ref().map(BudgetGuard::create_calls).unwrap_or_default();
-    let contents = calls
-        .iter()
-        .flat_map(|call| call.submission().create_calls())
-        .chain(guard_calls.iter().cloned());
+    let submissions = calls.iter().map(PendingCall::submission);
+    let contents: Vec<_> = match is_miss {
+        true => submissions.flat_map(Submission::create_missed_deadline_calls).collect(),
+        false => {
+            submissions.flat_map(Submission::create_calls).chain(guard_calls.clone()).collect()
+        }
+    };
     let signed = state.signer.sign_successor(
         request_ids.last().copied(),
         contents,
@@ -168,12 +182,12 @@ async fn send_request(
     let mut sending = std::pin::pin!(async {
         match state.client.submit_request(signed, 2 * state.config.expiry).await {
             Completion::Saved(saved) => {
-                let is_refusal = calls[0].submission().is_refusal();
-                if !is_refusal {
+                let is_placeholder = is_miss || calls[0].submission().is_refusal();
+                if !is_placeholder {
                     state.checkpoints.request_checkpoint();
                     resolve_from_receipt(calls, &saved);
                 }
-                if is_refusal || budget.is_some() {
+                if is_placeholder || budget.is_some() {
                     _ = views.wait_for(|view| view.cursor.height >= saved.height()).await;
                 }
             }
@@ -209,7 +223,6 @@ async fn select_calls(
     state: &State,
     calls: &[PendingCall],
     (checked, spent): (LaneCursor, Amount),
-    request_ids: &[RequestId],
 ) -> Result<Vec<PendingCall>> {
     let row_conflicts = find_row_conflicts(state, calls, checked).await;
     let guard_count = calls.first().and_then(get_budget).map_or(0, |_| BUDGET_GUARD_COUNT);
@@ -222,14 +235,15 @@ async fn select_calls(
     {
         let total = planned.saturating_add(sum_amounts(call.as_ref()).0);
         let submission = call.submission();
-        let resolution =
-            (state.is_refused(submission, request_ids)?.then_some(Resolution::Refused))
-                .or(state.find_unsent_resolution(call.accepted(), checked, spent)?)
-                .or((has_row_conflict == Some(true)).then_some(Resolution::Expired));
+        let is_missed = state.has_missed_deadline(submission, checked);
+        let resolution = (state.find_unsent_resolution(call.accepted(), checked, spent)?)
+            .or((has_row_conflict == Some(true) && !is_missed).then_some(Resolution::Expired));
+        let expiry_ms = state.select_expiry_ms(call.accepted(), checked);
         let guard_calls = submission.extension.guard.create_calls(submission.key);
         let call_keys =
-            submission.iterate_keys().chain(guard_calls.iter().filter_map(|call| call.key));
-        if matches!(resolution, None | Some(Resolution::LimitExceeded { .. }))
+            (submission.iterate_keys().chain(guard_calls.iter().filter_map(|call| call.key)))
+                .chain(submission.is_refusal().then(|| submission.compute_refusal_digest()));
+        if matches!(resolution, None | Some(Resolution::Unsent(UnsentReason::DailyLimit { .. })))
             && !(state.is_permitted(submission)
                 && state.signer.check_rules(&submission.call).is_ok())
         {
@@ -238,18 +252,19 @@ async fn select_calls(
             resolutions.push((call, None));
         } else if resolution.is_some() {
             resolutions.push((call, resolution));
-        } else if !(checked.timestamp_ms..=max_expiry_ms).contains(&call.accepted().expiry_ms) {
+        } else if !(checked.timestamp_ms..=max_expiry_ms).contains(&expiry_ms) {
             // This or an earlier attempt has a later expiry than can be signed now, usually from a
             // wrong clock. A validator may still hold its request, so the result is unknown.
             resolutions.push((call, None));
-        } else if has_row_conflict.is_some()
-            && !state.needs_later_time(call.accepted(), checked)
-            && submission.limit.is_none_or(|(_, limit)| total <= limit.0)
+        } else if (is_missed
+            || has_row_conflict.is_some()
+                && !state.needs_later_time(call.accepted(), checked)
+                && submission.limit.is_none_or(|(_, limit)| total <= limit.0))
             && guard_count + keys.len() + call_keys.clone().count() <= MAX_REQUEST_CALLS
             && call_keys.clone().all(|key| !keys.contains(&key))
         {
             keys.extend(call_keys);
-            planned = total;
+            planned = if is_missed { planned } else { total };
             selected.push(call.clone());
         }
     }
@@ -318,7 +333,8 @@ async fn resolve_unsent_calls(
 }
 
 /// Completes once the lane shows that a request under `checked` is saved or cannot be ordered, or
-/// suggests that `checked` has left the validators' key window. Also once a call is not permitted.
+/// suggests that `checked` has left the validators' key window. Also once a call is not permitted, and once
+/// one call's deadline has ended the request by the local clock while another call has time left.
 async fn wait_until_obsolete(
     state: &State,
     calls: &[PendingCall],
@@ -335,6 +351,12 @@ async fn wait_until_obsolete(
     let other_keys: Vec<_> = aliases.chain(call_guards).chain(guard_keys).collect();
     let mut permission_checks =
         interval_at(Instant::now() + PERMISSION_CHECK_INTERVAL, PERMISSION_CHECK_INTERVAL);
+    let has_later_call = calls.iter().any(|call| call.accepted().expiry_ms > expiry_ms)
+        && calls
+            .iter()
+            .any(|it| state.find_deadline_timestamp_ms(it.submission()) == Some(expiry_ms));
+    let lifetime_ms = (expiry_ms + 1).saturating_sub(state.client.get_timestamp_ms());
+    let expires_at = Instant::now() + Duration::from_millis(lifetime_ms);
     let mut views = state.view.subscribe();
     loop {
         let cursor = views.borrow_and_update().cursor;
@@ -353,6 +375,7 @@ async fn wait_until_obsolete(
         tokio::select! {
             _ = views.changed() => {}
             () = sleep_until(replace_at), if may_be_stale => return Ok(()),
+            () = sleep_until(expires_at), if has_later_call => return Ok(()),
             _ = permission_checks.tick() => {
                 if !calls.iter().all(|call| state.is_permitted(call.submission())) {
                     return Ok(());

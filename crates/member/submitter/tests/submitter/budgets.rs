@@ -24,7 +24,7 @@ fn queue_call(submitter: &Submitter, key: &str, amount: u64) -> CallHandle {
 async fn is_paid(submitter: &Submitter, key: &str, amount: u64) -> bool {
     match submitter.wait_for_resolution(&queue_call(submitter, key, amount), TIMEOUT).await {
         Some(Resolution::Saved(record)) => record.is_paid(),
-        Some(Resolution::LimitExceeded { .. }) => false,
+        Some(Resolution::Refused(..)) => false,
         other => panic!("{key} ended with {other:?}"),
     }
 }

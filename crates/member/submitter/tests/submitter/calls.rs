@@ -241,8 +241,9 @@ async fn call_that_only_unsaved_calls_put_over_the_limit_is_not_refused() {
     // No refusal is reported until it is saved.
     assert_eq!(slow.wait_for_resolution(&other, Duration::from_secs(1)).await, None);
     ledger.records.lock().behaviours = [Honest; 4];
-    let expected = Resolution::LimitExceeded { spent: Amount(350), limit: Amount(600) };
-    assert_eq!(slow.wait_for_resolution(&other, 3 * TIMEOUT).await, Some(expected));
+    let expected = RefusalCause::DailyLimit { spent: Amount(350), limit: Amount(600) };
+    let refusal = slow.wait_for_resolution(&other, 3 * TIMEOUT).await;
+    assert!(matches!(refusal, Some(Resolution::Refused(it, _)) if it == expected), "{refusal:?}");
 }
 
 #[tokio::test]

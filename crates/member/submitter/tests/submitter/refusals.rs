@@ -18,7 +18,61 @@ fn create_call(key: &IdempotencyKey) -> Call {
 }
 
 async fn refuse_key(submitter: &Submitter, key: &str) -> Resolution {
-    submitter.refuse_call(create_submission(key, 1), TIMEOUT).await.unwrap().unwrap()
+    let refusal =
+        submitter.refuse_call(create_submission(key, 1), RefusalCause::CallLimit, TIMEOUT);
+    refusal.await.unwrap().unwrap()
+}
+
+fn is_refused(resolution: &Resolution) -> bool {
+    matches!(resolution, Resolution::Refused(RefusalCause::CallLimit, _))
+}
+
+async fn pay_call(submitter: &Submitter, submission: Submission) -> Resolution {
+    let handle = submitter.submit_call(submission).unwrap();
+    submitter.wait_for_resolution(&handle, TIMEOUT).await.unwrap()
+}
+
+#[tokio::test]
+async fn refusal_ends_no_call_of_another_owner() {
+    let ((ledger, ..), directory) = (start_ledger([Honest; 4]).await, tempdir().unwrap());
+    let submitter = start_submitter(&ledger, directory.path(), false);
+    let create = |name| create_submission("key", 1).with_owner(Owner::from_name(name), None);
+    // The payment waits behind the refusal, which has its key and contents.
+    let (refused, paid) = tokio::join!(
+        biased;
+        submitter.refuse_call(create("reader"), RefusalCause::CallLimit, TIMEOUT),
+        pay_call(&submitter, create("desk")),
+    );
+    assert!(refused.unwrap().is_some());
+    assert!(matches!(&paid, Resolution::Saved(record) if record.is_paid()), "{paid:?}");
+}
+
+#[tokio::test]
+async fn call_is_signed_again_once_another_calls_deadline_has_ended_its_request() {
+    let ((ledger, client, signer), directory) =
+        (start_ledger([Halted, Honest, Honest, Honest]).await, tempdir().unwrap());
+    let (client, cache) =
+        (client.pin_validator(ValidatorIndex(0)), KeyCache::open(directory.path()));
+    let submitter = Submitter::start(client.unwrap(), signer, cache.unwrap(), Default::default());
+    let submitter = submitter.unwrap();
+    submitter.synchronize_cache(TIMEOUT).await.unwrap();
+    // The calls of one budget share requests, whatever their deadlines.
+    let deadline_ms = silverbrook_client::get_unix_time_ms() + 500;
+    for (key, deadline_ms) in [("early", Some(deadline_ms)), ("late", None)] {
+        let limited =
+            create_submission(key, 1).with_owner(Owner::from_name("desk"), Some(Amount(9)));
+        submitter.submit_call(limited.with_deadline(deadline_ms)).unwrap();
+    }
+    let has_later_expiry = |body: &[u8]| {
+        let request = borsh::from_slice::<SignedRequest>(body).unwrap().request;
+        request.get_key_lane().is_some() && request.expiry_ms > deadline_ms
+    };
+    let wait_for_request = async {
+        while !ledger.records.lock().submissions.iter().any(|(.., body)| has_later_expiry(body)) {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    };
+    tokio::time::timeout(TIMEOUT / 2, wait_for_request).await.expect("the late call waits");
 }
 
 /// The held request stands for one under limits that this host never read.
@@ -34,13 +88,16 @@ async fn held_request_of_an_unknown_writer_does_not_execute_after_a_refusal() {
     let handle =
         submitter.submit_call(submission.with_owner(Owner::from_name("desk"), Some(Amount(100))));
     let resolution = submitter.wait_for_resolution(&handle.unwrap(), TIMEOUT).await;
-    assert!(matches!(resolution, Some(Resolution::LimitExceeded { .. })), "{resolution:?}");
+    assert!(
+        matches!(resolution, Some(Resolution::Refused(RefusalCause::DailyLimit { .. }, _))),
+        "{resolution:?}"
+    );
     let completion = client.submit_request(held, Duration::from_secs(3)).await;
     assert!(!matches!(completion, Completion::Saved(_)), "the refused call executed");
 }
 
 #[tokio::test]
-async fn writer_abandons_the_attempt_that_it_accepted_before_a_refusal_and_pays_a_later_one() {
+async fn writer_refuses_the_same_call_before_and_after_a_refusal_and_pays_a_corrected_one() {
     for (held_key, refused_key) in [("key", "key"), ("key,key", "key"), ("key", "key,key")] {
         let (ledger, ..) = start_ledger([Halted, Honest, Honest, Honest]).await;
         let directories = [tempdir().unwrap(), tempdir().unwrap()];
@@ -54,14 +111,16 @@ async fn writer_abandons_the_attempt_that_it_accepted_before_a_refusal_and_pays_
         while ledger.count_submissions(0) == 0 {
             tokio::time::sleep(Duration::from_millis(1)).await;
         }
-        assert_eq!(refuse_key(&fast, refused_key).await, Resolution::Refused);
+        let refused = refuse_key(&fast, refused_key).await;
+        assert!(is_refused(&refused), "{refused:?}");
         ledger.records.lock().behaviours = [Honest; 4];
-        assert_eq!(slow.wait_for_resolution(&held, TIMEOUT).await, Some(Resolution::Refused));
-        let repeated = create_submission(held_key, 1).with_accepted_height(Height(0));
-        let handle = slow.submit_call(repeated).unwrap();
-        assert_eq!(slow.wait_for_resolution(&handle, TIMEOUT).await, Some(Resolution::Refused));
+        assert_eq!(slow.wait_for_resolution(&held, TIMEOUT).await.as_ref(), Some(&refused));
+        assert_eq!(submit_key(&slow, held_key).await, refused);
         assert_eq!(ledger.records.lock().executed.len(), 1);
-        assert!(matches!(submit_key(&slow, held_key).await, Resolution::Saved(_)));
+        assert!(matches!(
+            pay_call(&slow, create_submission(held_key, 2)).await,
+            Resolution::Saved(_)
+        ));
     }
 }
 
@@ -71,14 +130,16 @@ async fn refusal_claims_no_key_and_replaces_no_payment() {
     let [first, second] = [(); 2].map(|()| tempdir().unwrap());
     let submitter = start_submitter(&ledger, first.path(), false);
     for expected_count in [1, 2] {
-        assert_eq!(refuse_key(&submitter, "key").await, Resolution::Refused);
+        assert!(is_refused(&refuse_key(&submitter, "key").await));
         assert_eq!(ledger.records.lock().executed.len(), expected_count);
     }
     assert!(submitter.find_call(&"key".parse().unwrap(), TIMEOUT).await.unwrap().is_none());
-    let paid = submit_key(&submitter, "key").await;
+    let paid = pay_call(&submitter, create_submission("key", 2)).await;
     assert!(matches!(&paid, Resolution::Saved(record) if record.is_paid()), "{paid:?}");
     let rebuilt = start_submitter(&ledger, second.path(), false);
-    assert_eq!(refuse_key(&rebuilt, "key").await, paid);
+    let refusal =
+        rebuilt.refuse_call(create_submission("key", 2), RefusalCause::CallLimit, TIMEOUT);
+    assert_eq!(refusal.await.unwrap(), Some(paid));
     assert_eq!(ledger.records.lock().executed.len(), 3);
 }
 
@@ -89,10 +150,10 @@ async fn owner_beyond_its_rate_of_refusals_delays_no_other() {
     let refuse_as = async |name, index: u32| {
         let submission = create_submission(&format!("key-{index}"), 1);
         let owned = submission.with_owner(Owner::from_name(name), None);
-        submitter.refuse_call(owned, TIMEOUT).await.unwrap().unwrap()
+        submitter.refuse_call(owned, RefusalCause::CallLimit, TIMEOUT).await.unwrap().unwrap()
     };
     let resolutions = join_all((0..3_000).map(|index| refuse_as("reader", index))).await;
-    assert!(resolutions[..1_000].iter().all(|resolution| *resolution == Resolution::Refused));
+    assert!(resolutions[..1_000].iter().all(is_refused));
     assert!(resolutions.contains(&Resolution::Unsent(UnsentReason::TooManyRefusals)));
-    assert_eq!(refuse_as("desk", 3_000).await, Resolution::Refused);
+    assert!(is_refused(&refuse_as("desk", 3_000).await));
 }

@@ -14,7 +14,7 @@ use tempfile::tempdir;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
-use crate::calls::{create_uuid, start_submitter, stop_submitter, submit_key};
+use crate::calls::{create_submission, create_uuid, start_submitter, stop_submitter, submit_key};
 
 const DAY_MS: i64 = 86_400_000;
 const TIMEOUT: Duration = Duration::from_secs(60);
@@ -123,6 +123,9 @@ async fn running_submitter_fills_its_gap_once_the_own_validator_has_the_history(
         assert_eq!(submit_key(&submitter, key).await, Resolution::Pruned);
     }
     ledger.records.lock().has_own_log = true;
+    // The key can be checked now, although the submitter has yet to read it.
+    let handle = submitter.submit_call(create_submission("paid", 1)).unwrap();
+    assert_ne!(submitter.wait_for_resolution(&handle, TIMEOUT).await, Some(Resolution::Pruned));
     let wait_for_refill = async {
         while submitter.get_status().refuses_unknown_keys {
             sleep(Duration::from_millis(20)).await;

@@ -185,7 +185,7 @@ impl SubmissionArguments {
             }
             CallEnd::DeadlinePassed => {
                 result["status"] = "deadline_passed".into();
-                Some("--deadline has passed, so the request never executes".to_owned())
+                Some("--deadline has passed, so no command with this key ever executes".to_owned())
             }
             CallEnd::Saved(saved) => describe_result(saved, false, &call, &mut result),
             CallEnd::SavedEarlier(saved) => describe_result(saved, true, &call, &mut result),
@@ -266,7 +266,7 @@ impl SubmissionArguments {
         };
         match resolution {
             // `submit_request` reports these, and sends nothing.
-            Some(Resolution::Saved(_) | Resolution::Pruned) => {
+            Some(Resolution::Saved(_) | Resolution::DeadlinePassed(_) | Resolution::Pruned) => {
                 let submission = Submission::new(key, call.clone());
                 self.send_submission(submitter, key, submission, result).await
             }
@@ -289,7 +289,7 @@ impl SubmissionArguments {
                 CallEnd::Saved(SavedCall::from(&*record))
             }
             Some(Resolution::Saved(record)) => CallEnd::SavedEarlier(SavedCall::from(&*record)),
-            Some(Resolution::Expired | Resolution::Refused) => CallEnd::Expired,
+            Some(Resolution::Expired | Resolution::Refused(..)) => CallEnd::Expired,
             Some(Resolution::DeadlinePassed(_)) => CallEnd::DeadlinePassed,
             Some(Resolution::Unsent(reason)) => bail!(InputError(reason.to_string())),
             Some(Resolution::Conflict(_)) => {
@@ -304,7 +304,6 @@ impl SubmissionArguments {
                  feed before you give a new UUIDv7 as --key"
                     .to_owned(),
             ),
-            Some(Resolution::LimitExceeded { .. }) => unreachable!("the submission has no limit"),
             None => advise_retry(format!("no result within {:?}", self.timeout), key),
         })
     }

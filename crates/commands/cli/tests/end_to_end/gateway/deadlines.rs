@@ -19,18 +19,18 @@ use crate::harness::{Workspace, lock_machine, wait_until};
 const TRANSFER: &str = "transfer --cluster net --from 0 --to 1";
 const ACCOUNTS: &str = "account,member,balance\n0,0,100000\n1,1,0\n";
 
-fn compute_deadline(offset_ms: i64) -> Timestamp {
+pub fn compute_deadline(offset_ms: i64) -> Timestamp {
     Timestamp::from_millisecond(Timestamp::now().as_millisecond() + offset_ms).unwrap()
 }
 
-fn create_timed_body(amount: u64, deadline: Timestamp) -> Value {
+pub fn create_timed_body(amount: u64, deadline: Timestamp) -> Value {
     let mut body = create_body(0, 1, amount);
     body["deadline"] = json!(deadline);
     body
 }
 
 #[track_caller]
-fn assert_deadline_passed(response: &Value) {
+pub fn assert_deadline_passed(response: &Value) {
     assert!(response["status"] == 409 && response["code"] == "deadline_passed", "{response}");
 }
 
@@ -86,14 +86,19 @@ fn call_that_an_outage_delays_past_its_deadline_never_executes() {
     }
     assert_eq!(second.get_balance(1), 1101);
 
-    // A paid key keeps its result, and a missed deadline leaves its key unused.
+    // A paid key keeps its result, and so does one that has missed its deadline.
     assert_eq!(
         second.post_transfers("paid", create_timed_body(1, deadline))["results"][0]["status"],
         "applied"
     );
     let later = create_timed_body(2, compute_deadline(30_000));
-    assert_eq!(second.post_transfers("bid", later)["results"][0]["status"], "applied");
-    assert_eq!(first.get_balance(1), 1103);
+    assert_deadline_passed(&second.post_transfers("bid", later));
+    assert_deadline_passed(&second.post_transfers("command", create_body(0, 1, 16)));
+    for (amount, key) in [(2, "bid"), (4, results[0]["key"].as_str().unwrap())] {
+        let result = workspace.expect_json(1, &format!("{TRANSFER} --amount {amount} --key {key}"));
+        assert_eq!(result["status"], "deadline_passed");
+    }
+    assert_eq!(first.get_balance(1), 1101);
 }
 
 #[test]
@@ -116,7 +121,7 @@ fn overdue_call_is_refused_on_an_idle_ledger() {
         let path = format!("/v1/submissions/{key}");
         assert_deadline_passed(&caller.get_json(&path));
         // The missed deadline says nothing about another token's call with that key.
-        assert_eq!(other.get_json(&path)["code"], "request_expired");
+        assert_eq!(other.get_json(&path)["code"], "unknown_request");
     }
     let (deadline, expires_at) = (compute_deadline(-1), compute_deadline(600_000));
     let grant = json!({ "account": 0, "grantee": 1, "is_locked": true, "expires_at": expires_at, "deadline": deadline });
@@ -131,7 +136,8 @@ fn overdue_call_is_refused_on_an_idle_ledger() {
     }
     assert_eq!(owner.get_balance(1), 0);
     let body = create_timed_body(5, compute_deadline(30_000));
-    assert_eq!(desk.post_transfers("b", body)["results"][0]["status"], "applied");
+    assert_deadline_passed(&desk.post_transfers("b", &body));
+    assert_eq!(desk.post_transfers("a", body)["results"][0]["status"], "applied");
     let command = format!("{TRANSFER} --amount 2 --deadline {}", compute_deadline(30_000));
     workspace.expect_json(0, &command);
     assert_eq!(owner.get_balance(1), 7);

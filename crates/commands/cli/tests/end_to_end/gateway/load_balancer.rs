@@ -1,5 +1,7 @@
 //! Two gateways behind HAProxy, with the configuration in `deploy/`.
 
+use std::io::{BufRead, BufReader, Read, Write};
+use std::net::{TcpListener, TcpStream};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
@@ -10,6 +12,59 @@ use super::{Caller, RUNTIME, create_body, start_gateway_in};
 use crate::harness::{Workspace, find_free_ports, lock_machine, wait_until};
 
 const CALLER_COUNT: u64 = 16;
+const CONFIG: &str = include_str!("../../../../../../deploy/haproxy.cfg");
+
+/// Stands for both gateways. It closes the connection of the first write, and answers later ones with 401.
+fn serve_mock_gateways(listener: TcpListener) {
+    let mut write_count = 0;
+    for stream in listener.incoming().flatten() {
+        let mut reader = BufReader::new(&stream);
+        let lines = reader.by_ref().lines().map_while(Result::ok);
+        let head = Vec::from_iter(lines.take_while(|line| !line.is_empty()));
+        let is_write = head.first().is_some_and(|line| line.starts_with("POST"));
+        write_count += usize::from(is_write);
+        if is_write && (reader.read_exact(&mut [0; 2]).is_err() || write_count == 1) {
+            continue;
+        }
+        let status = if is_write { 401 } else { 200 };
+        let response =
+            format!("HTTP/1.1 {status} \r\nconnection: close\r\ncontent-length: 0\r\n\r\n");
+        _ = (&stream).write_all(response.as_bytes());
+    }
+}
+
+#[test]
+#[ignore = "needs the Debian package haproxy"]
+fn call_that_a_gateway_drops_is_repeated_and_never_denied() {
+    let (workspace, listener) = (Workspace::new(), TcpListener::bind("127.0.0.1:0").unwrap());
+    let gateway_address = listener.local_addr().unwrap().to_string();
+    std::thread::spawn(|| serve_mock_gateways(listener));
+    let address = format!("127.0.0.1:{}", find_free_ports(1).unwrap());
+    let config = CONFIG
+        .replace("10.0.0.11:8700", &gateway_address)
+        .replace("10.0.0.12:8700", &gateway_address)
+        .replace("0.0.0.0:8443 ssl crt callers.pem alpn h2,http/1.1", &address)
+        .replace(" ssl verify required ca-file gateways-ca.pem alpn h2 check-alpn http/1.1", "");
+    workspace.write_file("haproxy.cfg", config);
+    let _proxy = workspace.start_process("haproxy -db -f haproxy.cfg".split(' '));
+    wait_until("HAProxy listens", || TcpStream::connect(&address).is_ok());
+    let post_call = || {
+        let (mut stream, mut response) = (TcpStream::connect(&address).unwrap(), String::new());
+        let head = "POST /v1/transfers HTTP/1.1\r\nhost: a\r\nconnection: close\r\ncontent-length: 2\r\n\r\n";
+        for part in [head, "{}"] {
+            stream.write_all(part.as_bytes()).unwrap();
+            std::thread::sleep(std::time::Duration::from_millis(100));
+        }
+        stream.read_to_string(&mut response).unwrap();
+        response
+    };
+    let (repeated, single) = (post_call(), post_call());
+    assert!(
+        repeated.starts_with("HTTP/1.1 504") && repeated.contains("result_pending"),
+        "{repeated}"
+    );
+    assert!(single.starts_with("HTTP/1.1 401"), "{single}");
+}
 
 #[test]
 #[ignore = "needs the Debian package haproxy"]
@@ -42,7 +97,7 @@ fn restart_of_each_gateway_under_load_fails_no_call() {
         (process, caller)
     };
     let mut gateways = [0, 1].map(start_gateway);
-    let config = include_str!("../../../../../../deploy/haproxy.cfg")
+    let config = CONFIG
         .replace("/etc/haproxy", &workspace.get_path("").display().to_string())
         .replace("10.0.0.11:8700", &get_address(0))
         .replace("10.0.0.12:8700", &get_address(1))
