@@ -4,6 +4,6 @@
 
 **Cause.** A CSV statement without a start gets 410 after pruning, and the page never gives a start.
 
-**Fix.** Open.
+**Fix.** After that 410, the page asks again from `first_height`, and names that height in the link and in the file.
 
 **Test:** `test_spreadsheet_starts_at_the_first_kept_height_after_pruning`.

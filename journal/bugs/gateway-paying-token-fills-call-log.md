@@ -7,6 +7,8 @@
 **Fix.** Of the last 256 MiB of the disk, a name may write only as much as it leaves. It then gets `overloaded` until the log is rotated or space is freed.
 A fixed rate would refuse busy callers on an empty disk. A gateway with one paying name has no such limit, so that its `/ready` still fails when it cannot pay.
 
-**Limit.** The counts start again with the process. A disk quota that `fstatvfs` does not show is not shared.
+A start within those 256 MiB counts the lines at the end of the file again.
+
+**Limit.** A disk quota that `fstatvfs` does not show is not shared.
 
 **Test:** `paying_token_leaves_space_in_the_call_log_for_another`, with a simulated disk size.

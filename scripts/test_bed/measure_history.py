@@ -184,7 +184,8 @@ def measure_mirror(options: argparse.Namespace, cleanup: contextlib.ExitStack) -
 
     def start_mirror() -> subprocess.Popen[str]:
         return ledger.start_command(
-            f"mirror --cluster net --member 3 --data-dir mirror --listen {address} --archive-interval 10",
+            f"mirror --cluster net --member 3 --data-dir mirror --listen {address} --archive-interval 10"
+            " --trust-loopback",
             options.mirror_cores,
         )
 

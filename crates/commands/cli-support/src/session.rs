@@ -187,10 +187,7 @@ impl Session {
             genesis_directory: GenesisDirectory(get_parent(&genesis_file).to_owned()),
         };
         session.trust_own_validators();
-        if let Some((path, KeyKind::Transfer)) = &session.access_key_file
-            && let Ok(source) = open_key_source(path)
-            && RequestSigner::from_source(&session.client, source).is_ok()
-        {
+        if session.register_key_source() {
             return Ok(session);
         }
         // A command that calls only public routes works without the key.
@@ -202,6 +199,13 @@ impl Session {
             Err(_) => {}
         }
         Ok(session)
+    }
+
+    /// Makes the client follow rotations of the profile's transfer key. False if the known epochs lack that key.
+    fn register_key_source(&self) -> bool {
+        let Some((path, KeyKind::Transfer)) = &self.access_key_file else { return false };
+        open_key_source(path)
+            .is_ok_and(|source| RequestSigner::from_source(&self.client, source).is_ok())
     }
 
     fn trust_own_validators(&self) {
@@ -264,6 +268,9 @@ impl Session {
         let is_answered = run_blocking(self.client.refresh_epochs());
         // Only a new epoch may show whose key the profile has.
         self.trust_own_validators();
+        if matches!(self.keys, KeySource::Profile(_)) {
+            self.register_key_source();
+        }
         self.state_guard.discard_height_above_restart();
         is_answered
     }
@@ -281,7 +288,9 @@ impl Session {
                 latest.descriptor.find_member(|record| record.transfer_key == public_key).is_some()
             });
             let key = key.ok_or(ClientError::UnknownKey(latest.epoch()));
-            Ok(key.with_input_context(path.display())?)
+            let key = key.with_input_context(path.display())?;
+            self.register_key_source();
+            Ok(key)
         })
     }
 

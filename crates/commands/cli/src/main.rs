@@ -63,7 +63,7 @@ fn run_command_line() -> u8 {
     register_path_arguments(&matches);
     let CommandLine { command, log_format } =
         CommandLine::from_arg_matches(&matches).unwrap_or_else(|error| error.exit());
-    if !matches!(command, commands::Command::Node(_) | commands::Command::Gateway(_)) {
+    if !command.is_service() {
         return run_command(command, log_format, std::io::stderr);
     }
     let queue = LogQueue::start(std::io::stderr()).expect("a new process can start a thread");

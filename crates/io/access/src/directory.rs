@@ -29,4 +29,9 @@ impl KeyDirectory {
             .descriptor
             .find_member(|record| record.transfer_key == Some(transfer_key))
     }
+
+    pub fn is_removed(&self, member: MemberIndex) -> bool {
+        let latest = self.0.get_latest();
+        latest.descriptor.get_member(member).is_ok_and(|record| record.validator_key.is_none())
+    }
 }

@@ -18,12 +18,12 @@ use tower_service::Service;
 use crate::permits::CallPermit;
 use crate::server::Context;
 use crate::usage::{Charge, ConnectionUsage, OpenCall};
-use crate::{CallClass, CallerId, Peer, get_address_prefix};
+use crate::{CallClass, CallerId, CredentialCheck, Peer, get_address_prefix};
 
 const RETRY_AFTER_MS: u64 = 250;
 /// The future and header map of a request or response.
 const MESSAGE_OVERHEAD_BYTES: usize = 2 << 10;
-const HEADER_BYTES_PER_PERMIT: usize = 2 << 10;
+const BYTES_PER_PERMIT: usize = 2 << 10;
 /// A shorter response to a read is never replaced by a refusal.
 const MIN_REFUSABLE_BYTES: u64 = 8 << 10;
 
@@ -44,7 +44,7 @@ impl Context {
         usage: &Arc<ConnectionUsage>,
         peer: Peer,
         admission: Result<CallClass, Problem>,
-        head: Parts,
+        mut head: Parts,
         body: Incoming,
     ) -> impl Future<Output = Response> + use<> {
         let (call, head_bytes) = (usage.start_call(), count_head_bytes(&head));
@@ -52,14 +52,16 @@ impl Context {
         async move {
             // A refused call's body is read too. Otherwise its HTTP/1.1 connection would be reset,
             // which can discard the refusal, and h2 would retain its stream.
-            let body = self.read_body(body, charge, admission.is_ok()).await;
             let is_read = head.method.is_safe();
+            let body = self.read_body(body, charge, admission.is_ok() && !is_read).await;
+            let credential_check = head.extensions.remove::<CredentialCheck>();
             let start_handler = || {
                 let (class, body) = (admission?, body?);
                 if is_read {
                     self.check_unsent_bytes(&call.0)?;
                 }
-                let permit = self.acquire_permit(class, peer, &head, head_bytes)?;
+                let permit =
+                    self.acquire_permit(class, peer, &head, head_bytes, body.capacity())?;
                 let mut request = Request::from_parts(head, Body::from(body));
                 DefaultBodyLimit::disable().apply(&mut request);
                 // A router is always ready, so it needs no `poll_ready`.
@@ -72,6 +74,7 @@ impl Context {
             // `overloaded` says that a call changed nothing, so only a read's response is replaced.
             // `max_buffered_bytes` bounds the others, by closing the connection.
             let result = result.and_then(|response| {
+                credential_check.map_or(Ok(()), |CredentialCheck(check)| check())?;
                 if is_read && response.body().size_hint().lower() >= MIN_REFUSABLE_BYTES {
                     self.check_unsent_bytes(&call.0)?;
                 }
@@ -110,6 +113,7 @@ impl Context {
                     charge.add_bytes(bytes.capacity() - old_capacity);
                 }
             }
+            bytes.shrink_to_fit();
             Ok(bytes)
         };
         timeout(limits.body_timeout, read_frames).await.map_err(|_| {
@@ -124,6 +128,7 @@ impl Context {
         peer: Peer,
         head: &Parts,
         head_bytes: usize,
+        body_bytes: usize,
     ) -> Result<Option<CallPermit>, Problem> {
         let address = Some(CallerId::Address(get_address_prefix(peer.address)));
         let (permits, caller) = match class {
@@ -134,7 +139,10 @@ impl Context {
                 (&self.authenticated_permits, head.extensions.get().copied())
             }
         };
-        permits.try_acquire(caller, 1 + head_bytes / HEADER_BYTES_PER_PERMIT).map(Some)
+        // A handler may keep its body, or what it decodes from it, while it waits. The few anonymous
+        // calls are bounded by `max_body_bytes`.
+        let body_bytes = if class == CallClass::Authenticated { body_bytes } else { 0 };
+        permits.try_acquire(caller, 1 + (head_bytes + body_bytes) / BYTES_PER_PERMIT).map(Some)
     }
 
     fn check_unsent_bytes(&self, usage: &ConnectionUsage) -> Result<(), Problem> {

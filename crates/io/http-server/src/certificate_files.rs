@@ -5,7 +5,7 @@ use std::path::PathBuf;
 
 use parking_lot::Mutex;
 
-use crate::TlsIdentity;
+use crate::{TlsIdentity, check_not_deleted};
 
 /// PEM files.
 #[derive(Clone)]
@@ -51,11 +51,13 @@ impl CertificateLoader {
 
 impl TlsFiles {
     fn load_identity(&self) -> io::Result<TlsIdentity> {
+        check_not_deleted(&self.certificate).and_then(|()| check_not_deleted(&self.key))?;
         TlsIdentity::from_pem_files(&self.certificate, &self.key)
     }
 
     fn read_contents(&self) -> [Option<Vec<u8>>; 2] {
-        [&self.certificate, &self.key].map(|path| std::fs::read(path).ok())
+        [&self.certificate, &self.key]
+            .map(|path| check_not_deleted(path).and_then(|()| std::fs::read(path)).ok())
     }
 
     pub fn describe_failure(&self) -> String {

@@ -103,7 +103,11 @@ impl Connection {
         let peer = Peer { address: self.address, is_encrypted };
         let service = service_fn(|request: Request<Incoming>| {
             let (mut head, body) = request.into_parts();
-            let admission = self.check_limits(self.context.application.admit_call(&mut head, peer));
+            let admission = self.context.application.admit_call(&mut head, peer);
+            if admission == Ok(CallClass::Authenticated) {
+                self.usage.mark_authenticated(head.extensions.get().copied());
+            }
+            let admission = self.check_limits(admission);
             let is_last = !self.is_admitted.load(Relaxed) && head.version != Version::HTTP_2;
             let call = self.context.clone().start_call(&self.usage, peer, admission, head, body);
             call.map(move |mut response| {
@@ -155,9 +159,6 @@ impl Connection {
 
     /// Applies the limits on connections to a call that the application has classified.
     fn check_limits(&self, admission: Result<CallClass, Problem>) -> Result<CallClass, Problem> {
-        if admission == Ok(CallClass::Authenticated) {
-            self.usage.mark_authenticated();
-        }
         if !self.is_admitted.load(Relaxed) {
             if let Err(problem) = self.context.registry.promote_connection(&self.usage) {
                 self.overflow_call.notify_one();

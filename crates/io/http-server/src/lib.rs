@@ -1,9 +1,10 @@
-//! The HTTP/1.1 and HTTP/2 server of validators and gateways.
+//! The HTTP/1.1 and HTTP/2 server of validators, gateways and mirrors.
 //!
 //! Invariants: the descriptors, calls and buffered bytes that callers hold are bounded, and so is
 //! the time for which a caller can hold them without progress; callers without a credential cannot
 //! take them from callers with one; a refusal is a `Problem` in the caller's own protocol; a
-//! monitoring call is served even at the limits on connections and calls.
+//! monitoring call is served even at the limits on connections and calls; one [`CallerId`] cannot
+//! take another's share of them.
 //!
 //! All calls of a connection run on one task, so no handler may block.
 
@@ -17,9 +18,11 @@ mod read_quota;
 mod registry;
 mod server;
 mod tls;
+mod token_file;
 mod usage;
 
 use std::net::IpAddr;
+use std::sync::Arc;
 
 use axum::http::StatusCode;
 use axum::http::header::AUTHORIZATION;
@@ -32,6 +35,7 @@ pub use server::{Server, ServerUsage};
 use silverbrook_api::Problem;
 pub use silverbrook_tcp::get_address_prefix;
 pub use tls::{Encryption, TlsIdentity};
+pub use token_file::{TokenLoader, check_not_deleted};
 
 /// What a server does around its routes. As axum layers, these steps would be boxed and cloned for
 /// each call.
@@ -55,6 +59,11 @@ pub enum CallClass {
     /// Counts against `max_calls`, and gives its connection priority over anonymous ones.
     Authenticated,
 }
+
+/// Fails once the credential of a call no longer admits it. If [`Application::admit_call`] adds it as an
+/// extension, it runs after the handler, and its refusal replaces the response. So it suits only reads.
+#[derive(Clone)]
+pub struct CredentialCheck(pub Arc<dyn Fn() -> Result<(), Problem> + Send + Sync>);
 
 /// The other end of a connection.
 #[derive(Clone, Copy, Debug)]

@@ -10,8 +10,8 @@ const CONNECTIONS_PER_OVERFLOW_CONNECTION: usize = 16;
 pub struct ServerLimits {
     pub max_connections: usize,
     pub max_connections_per_address: usize,
-    /// Authenticated calls whose handlers are running. Each further 2 KiB of a call's headers count
-    /// as another call.
+    /// Authenticated calls whose handlers are running. Each further 2 KiB of a call's headers and body
+    /// count as another call.
     pub max_calls: usize,
     /// The same for each class of anonymous calls. One address may have half of them.
     pub max_anonymous_calls: usize,

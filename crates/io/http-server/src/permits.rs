@@ -20,7 +20,7 @@ const RESERVE_SHARE_COUNT: usize = 342;
 /// an authenticated call as an extension.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum CallerId {
-    /// The public key of a credential.
+    /// The public key of a credential, or a digest of its name.
     Key([u8; 32]),
     Address(IpAddr),
     /// All callers without a credential together.

@@ -13,7 +13,7 @@ use tokio::time::Instant;
 
 use crate::call::create_overload_problem;
 use crate::usage::ConnectionUsage;
-use crate::{ServerLimits, get_address_prefix};
+use crate::{CallerId, ServerLimits, get_address_prefix};
 
 pub(crate) type ConnectionId = u64;
 
@@ -72,7 +72,7 @@ impl Registry {
     }
 
     /// Admits an overflow connection if the limits now allow it. An authenticated connection
-    /// displaces an anonymous one, or else one of an address that has more.
+    /// displaces an anonymous one, or else one of an address or a caller that has more.
     pub fn promote_connection(&self, usage: &ConnectionUsage) -> Result<(), Problem> {
         let Table { admitted, overflow, .. } = &mut *self.table.lock();
         let Some(&Entry { prefix, .. }) = overflow.entries.get(&usage.id) else { return Ok(()) };
@@ -89,6 +89,10 @@ impl Registry {
             if is_outnumbered && self.check_limits(admitted, prefix).is_err() {
                 admitted.evict_one(|_| true);
             }
+            if self.check_limits(admitted, prefix).is_err() {
+                let is_eligible = |entry: &Entry| entry.prefix == prefix || !is_prefix_full;
+                admitted.evict_for_caller(usage.get_caller(), is_eligible);
+            }
         }
         self.check_limits(admitted, prefix)?;
         if let Some(entry) = overflow.remove(usage.id) {
@@ -102,7 +106,7 @@ impl Registry {
     }
 
     /// Closes connections until `max_buffered_bytes` holds. Each is the largest of the caller that
-    /// holds the most. A caller is an address, and all anonymous connections count as one caller.
+    /// holds the most. A caller is a `CallerId` or else an address, and all anonymous connections count as one.
     pub fn enforce_memory_limit(&self) {
         let is_exceeded = || self.buffered_bytes.load(Relaxed) > self.limits.max_buffered_bytes;
         if !is_exceeded() {
@@ -138,9 +142,12 @@ impl Table {
     }
 
     fn find_largest_connection(&self) -> Option<(ConnectionId, IpAddr, usize)> {
-        let mut callers: HashMap<Option<IpAddr>, Vec<_>> = HashMap::new();
+        let mut callers: HashMap<CallerId, Vec<_>> = HashMap::new();
         for (&id, entry) in self.admitted.entries.iter().chain(&self.overflow.entries) {
-            let caller = callers.entry(entry.usage.is_authenticated().then_some(entry.prefix));
+            let caller = callers.entry(match entry.usage.is_authenticated() {
+                true => entry.usage.get_caller().unwrap_or(CallerId::Address(entry.prefix)),
+                false => CallerId::Anonymous,
+            });
             caller.or_default().push((id, entry.prefix, entry.usage.get_buffered_bytes()));
         }
         let get_bytes = |&(_, _, bytes): &(ConnectionId, IpAddr, usize)| bytes;
@@ -168,6 +175,22 @@ impl Pool {
             count => self.counts.insert(entry.prefix, count),
         };
         Some(entry)
+    }
+
+    /// Closes a connection of the caller that has the most eligible ones, if it then still has more than `caller`.
+    fn evict_for_caller(&mut self, caller: Option<CallerId>, is_eligible: impl Fn(&Entry) -> bool) {
+        let mut counts: HashMap<CallerId, usize> = HashMap::new();
+        let eligible = self.entries.values().filter(|entry| is_eligible(entry));
+        for id in eligible.filter_map(|entry| entry.usage.get_caller()) {
+            *counts.entry(id).or_default() += 1;
+        }
+        let Some(own_count) = caller.map(|id| counts.get(&id).copied().unwrap_or(0)) else {
+            return;
+        };
+        let largest = counts.into_iter().max_by_key(|&(_, count)| count);
+        if let Some((id, _)) = largest.filter(|&(_, count)| count > own_count + 1) {
+            self.evict_one(|entry| is_eligible(entry) && entry.usage.get_caller() == Some(id));
+        }
     }
 
     /// Closes the oldest eligible connection of the address that has the most connections.
@@ -202,11 +225,24 @@ mod tests {
         let registry = Arc::new(Registry::new(limits));
         let connect = |host| {
             let (usage, _) = open(&registry, &format!("192.0.2.{host}"));
-            usage.mark_authenticated();
+            usage.mark_authenticated(None);
             registry.promote_connection(&usage).is_ok()
         };
         assert_eq!([1, 1, 1, 1, 1].map(connect), [true, true, true, true, false]);
         assert_eq!([2, 2, 2].map(connect), [true, true, false]);
+    }
+
+    #[test]
+    fn connections_of_one_caller_leave_room_for_another_at_the_same_address() {
+        let limits = ServerLimits { max_connections: 4, ..Default::default() };
+        let registry = Arc::new(Registry::new(limits));
+        let connect = |caller| {
+            let (usage, _) = open(&registry, "192.0.2.1");
+            usage.mark_authenticated(Some(CallerId::Key([caller; 32])));
+            registry.promote_connection(&usage).is_ok()
+        };
+        assert_eq!([1, 1, 1, 1, 1].map(connect), [true, true, true, true, false]);
+        assert_eq!([2, 2, 2, 1].map(connect), [true, true, false, false]);
     }
 
     #[test]
@@ -225,7 +261,7 @@ mod tests {
         let limits = ServerLimits { max_buffered_bytes: 100 << 20, ..Default::default() };
         let registry = Arc::new(Registry::new(limits));
         let (member, _) = open(&registry, "192.0.2.1");
-        member.mark_authenticated();
+        member.mark_authenticated(None);
         let mut charges = vec![member.start_call().charge_request(30 << 20)];
         for index in 0..200 {
             let (usage, _) = open(&registry, &format!("198.51.100.{index}"));

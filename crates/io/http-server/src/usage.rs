@@ -7,6 +7,7 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
+use crate::CallerId;
 use crate::registry::{ConnectionId, Registry};
 
 /// A stream's share of h2's tables, which keep their peak size until the connection closes.
@@ -21,6 +22,8 @@ pub(crate) struct ConnectionUsage {
 
 struct State {
     is_authenticated: bool,
+    /// That of the last authenticated call.
+    caller: Option<CallerId>,
     /// The bytes of a closed connection no longer count, since its task is about to free them.
     is_closed: bool,
     open_call_count: usize,
@@ -47,6 +50,7 @@ impl ConnectionUsage {
     pub fn new(id: ConnectionId, registry: Arc<Registry>) -> Self {
         let state = State {
             is_authenticated: false,
+            caller: None,
             is_closed: false,
             open_call_count: 0,
             peak_call_count: 0,
@@ -66,8 +70,13 @@ impl ConnectionUsage {
         Arc::new(OpenCall(self.clone()))
     }
 
-    pub fn mark_authenticated(&self) {
-        self.state.lock().is_authenticated = true;
+    pub fn mark_authenticated(&self, caller: Option<CallerId>) {
+        let mut state = self.state.lock();
+        (state.is_authenticated, state.caller) = (true, caller);
+    }
+
+    pub fn get_caller(&self) -> Option<CallerId> {
+        self.state.lock().caller
     }
 
     pub fn is_authenticated(&self) -> bool {

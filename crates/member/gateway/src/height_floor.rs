@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use axum::extract::{Request, State};
-use axum::http::{HeaderValue, Uri};
+use axum::http::{HeaderValue, Method, Uri};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use serde::Deserialize;
@@ -60,7 +60,7 @@ pub async fn apply_min_height(
     mut request: Request,
     next: Next,
 ) -> Result<Response, Problem> {
-    if is_read(&request) {
+    if is_read(request.method(), request.uri()) {
         let floor = axum::extract::Query::<HeightFloor>::try_from_uri(request.uri())?.0;
         if let Some(min_height) = floor.min_height {
             let timeout = convert_wait(floor.wait_ms).max(MIN_READ_TIMEOUT);
@@ -81,7 +81,7 @@ pub async fn publish_height(
     request: Request,
     next: Next,
 ) -> Response {
-    let is_read = is_read(&request);
+    let is_read = is_read(request.method(), request.uri());
     let mut response = next.run(request).await;
     let height = gateway.client.get_verified_height();
     let store = gateway.submitter.record_height(height);
@@ -121,8 +121,8 @@ pub fn describe_heights(document: &mut OpenApi) {
     }
 }
 
-fn is_read(request: &Request) -> bool {
-    request.method().is_safe() || request.uri().path() == DRY_RUN_PATH
+pub fn is_read(method: &Method, uri: &Uri) -> bool {
+    method.is_safe() || uri.path() == DRY_RUN_PATH
 }
 
 /// The other parameters keep their bytes, so that the route validates what the caller sent.

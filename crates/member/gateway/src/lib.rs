@@ -43,8 +43,15 @@ const RETRY_AFTER_MS: u64 = 500;
 
 #[derive(Debug, thiserror::Error)]
 pub enum GatewayError {
-    #[error("the token has {0} characters, expected at least {1}")]
-    ShortToken(usize, usize),
+    #[error("{0}")]
+    UnrestrictedToken(std::io::Error),
+    #[error("the token file is invalid, so its token is refused; the gateway's log has the cause")]
+    InvalidUnrestrictedToken,
+    #[error(
+        "new keys get 410, because history that may hold them is pruned; start the member's validator, or run \
+         `history refill` on a wiped one"
+    )]
+    PrunedKeys,
     #[error(
         "{0} is not a loopback address, so the token needs TLS; give a certificate and its key"
     )]
@@ -114,6 +121,8 @@ impl From<GatewayError> for Problem {
             )
             | GatewayError::CallLog(..)
             | GatewayError::InvalidTokens
+            | GatewayError::InvalidUnrestrictedToken
+            | GatewayError::PrunedKeys
             | GatewayError::Stopping
             | GatewayError::NoTokens => ErrorCode::NotReady,
             _ => {

@@ -190,8 +190,11 @@ pub async fn list_accounts(
     check_cursor()?;
     // Before the lock, so that a height that does not exist yet delays no other caller.
     gateway.history.require_height(height, None).await.map_err(describe_client_error)?;
-    let lock = tokio::time::timeout(TABLE_TIMEOUT, gateway.account_list.lock());
-    let mut cache = lock.await.map_err(|_| {
+    let lock = tokio::time::timeout(TABLE_TIMEOUT, async {
+        let turn = gateway.account_list_turns.acquire(token.owner).await;
+        (turn, gateway.account_list.lock().await)
+    });
+    let (_turn, mut cache) = lock.await.map_err(|_| {
         let detail = format!("other lists of accounts were being read for {TABLE_TIMEOUT:?}");
         Problem::new(ErrorCode::Overloaded, detail).with_retry_after(RETRY_AFTER_MS)
     })?;
@@ -267,6 +270,8 @@ pub async fn get_statement(
         async move {
             let page = gateway.history.read_statement(account, range).await;
             let page = page.map_err(describe_client_error)?;
+            // The later pages of CSV follow the response's head.
+            gateway.tokens.check_unchanged(&token)?;
             token.check_owner(page.owner == gateway.member)?;
             Ok(StatementPage { is_final, ..page })
         }

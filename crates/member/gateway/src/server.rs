@@ -16,8 +16,8 @@ use silverbrook_api::server::{Query, add_fallbacks};
 use silverbrook_api::{EmptyQuery, Problem, paths};
 use silverbrook_client::{Client, RequestSigner};
 use silverbrook_http_server::{
-    Application, CallClass, CertificateLoader, Encryption, Peer, Server, ServerLimits, TlsFiles,
-    fit_connection_limit, get_bearer_token,
+    Application, CallClass, CertificateLoader, CredentialCheck, Encryption, Peer, Server,
+    ServerLimits, TlsFiles, fit_connection_limit, get_bearer_token,
 };
 use silverbrook_submitter::{MAX_CACHED_FILES, SubmitterConfig};
 use silverbrook_types::ValidatorIndex;
@@ -33,7 +33,6 @@ use crate::{
     stopping, tokens, writes,
 };
 
-const MIN_TOKEN_LENGTH: usize = 32;
 /// Descriptors for the two databases and other files, beyond those of the connections.
 const RESERVED_DESCRIPTORS: usize = 2 * MAX_CACHED_FILES + 64;
 const LOCK_RETRY_DELAY: Duration = Duration::from_millis(100);
@@ -45,8 +44,8 @@ pub struct GatewayConfig {
     pub data_dir: PathBuf,
     /// Whether a missing `data_dir` is created on a ledger that release 1 launched too.
     pub is_first_start: bool,
-    /// The token that may do everything.
-    pub token: Option<String>,
+    /// Holds the token that may do everything. It is read again while the gateway runs.
+    pub token_file: Option<PathBuf>,
     /// A [`TokenFile`](crate::TokenFile), which is read again while the gateway runs.
     pub named_tokens_file: Option<PathBuf>,
     pub call_log_file: Option<PathBuf>,
@@ -73,9 +72,6 @@ pub async fn run_gateway(
     on_listening: impl FnOnce(SocketAddr),
     shutdown: impl Future<Output = ()> + Send + 'static,
 ) -> Result<(), GatewayError> {
-    if let Some(token) = config.token.as_ref().filter(|token| token.len() < MIN_TOKEN_LENGTH) {
-        return Err(GatewayError::ShortToken(token.len(), MIN_TOKEN_LENGTH));
-    }
     let load_certificate = |files: &TlsFiles| {
         CertificateLoader::new(files.clone())
             .map_err(|error| GatewayError::Io(files.describe_failure(), error))
@@ -189,6 +185,12 @@ impl Application for GatewayState {
         }
         let token = self.tokens.authenticate_token(get_bearer_token(head))?;
         token.check_route(&head.method, head.uri.path())?;
+        if height_floor::is_read(&head.method, &head.uri) {
+            let (tokens, token) = (self.tokens.clone(), token.clone());
+            head.extensions
+                .insert(CredentialCheck(Arc::new(move || tokens.check_unchanged(&token))));
+        }
+        head.extensions.insert(token.caller_id);
         head.extensions.insert(token);
         Ok(CallClass::Authenticated)
     }

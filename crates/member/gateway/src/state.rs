@@ -26,7 +26,7 @@ use crate::tokens::TokenTable;
 use crate::writes::parse_path_key;
 use crate::{GatewayConfig, GatewayError};
 
-/// A revocation, a new certificate or a rotation of the call log takes effect within this time.
+/// A revocation or a new certificate takes effect within this time.
 const RELOAD_INTERVAL: Duration = Duration::from_millis(250);
 const MAX_DRY_RUNS: usize = 8;
 
@@ -38,6 +38,8 @@ pub struct GatewayState {
     pub client: Client,
     pub history: HistoryReader,
     pub account_list: AccountListCache,
+    /// Names take turns at `account_list`.
+    pub account_list_turns: FairSemaphore<Owner>,
     /// Held during a run's prediction, which may download the table of all accounts.
     pub prediction_lock: FairSemaphore<Owner>,
     /// Held during a dry run of transfers, whose proofs take up to 16 MiB.
@@ -63,7 +65,7 @@ impl GatewayState {
     pub fn open(config: &GatewayConfig, client: Client, signer: RequestSigner) -> Result<Gateway> {
         let known_tokens = KnownTokens::read(config.data_dir.join(PERMISSIONS_FILE));
         let tokens = Arc::new(TokenTable::new(
-            config.token.as_deref(),
+            config.token_file.clone(),
             config.named_tokens_file.clone(),
             known_tokens,
         )?);
@@ -91,6 +93,7 @@ impl GatewayState {
             stop: StopState::default(),
             history: HistoryReader::new(&client, Some(ValidatorIndex(member.0)), READ_TIMEOUT),
             account_list: AccountListCache::default(),
+            account_list_turns: FairSemaphore::new(1),
             prediction_lock: FairSemaphore::new(1),
             dry_run_permits: FairSemaphore::new(MAX_DRY_RUNS),
             paid_rows,
@@ -153,6 +156,10 @@ impl GatewayState {
         if let Some(log) = &self.call_log {
             log.check_readiness(&self.tokens.list_paying_names())?;
         }
-        Ok(self.submitter.check_readiness()?)
+        self.submitter.check_readiness()?;
+        match self.submitter.get_status().refuses_unknown_keys {
+            true => Err(GatewayError::PrunedKeys),
+            false => Ok(()),
+        }
     }
 }

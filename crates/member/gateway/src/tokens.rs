@@ -14,6 +14,7 @@ use serde::Serialize;
 use silverbrook_api::server::{ProblemResponse, Query};
 use silverbrook_api::{EmptyQuery, ErrorCode, Problem};
 use silverbrook_client::FeedFilter;
+use silverbrook_http_server::{CallerId, TokenLoader, check_not_deleted};
 use silverbrook_submitter::{CallOrigin, CallPolicy, IdempotencyKey, Owner, Submission};
 use silverbrook_types::{AccountId, Amount, Call, Digest, Operation};
 use utoipa::ToSchema;
@@ -34,11 +35,13 @@ const UNRESTRICTED_NAME: &str = "(token file)";
 pub(crate) struct Token {
     pub name: String,
     pub owner: Owner,
+    /// All tokens of a name share its calls and connections.
+    pub caller_id: CallerId,
     permissions: Permissions,
 }
 
 pub(crate) struct TokenTable {
-    unrestricted: Option<Arc<Token>>,
+    unrestricted: Option<TokenLoader<Arc<Token>>>,
     path: Option<PathBuf>,
     /// `None` while the file is invalid. A look-up's duration depends on a digest, and so says
     /// nothing about a token.
@@ -105,21 +108,18 @@ pub(crate) async fn get_token(
 
 impl TokenTable {
     pub fn new(
-        unrestricted: Option<&str>,
+        unrestricted_path: Option<PathBuf>,
         path: Option<PathBuf>,
         known: KnownTokens,
     ) -> Result<Self, GatewayError> {
-        let unrestricted = unrestricted.map(compute_token_digest).map(|digest| {
-            Token::new(
-                UNRESTRICTED_NAME,
-                Permissions {
-                    digest,
-                    all_members: true,
-                    manage_grants: true,
-                    ..Permissions::default()
-                },
-            )
-        });
+        let create_token = |text: &str| {
+            let (digest, all_members, manage_grants) = (compute_token_digest(text), true, true);
+            let permissions =
+                Permissions { digest, all_members, manage_grants, ..Permissions::default() };
+            Token::new(UNRESTRICTED_NAME, permissions)
+        };
+        let unrestricted = unrestricted_path.map(|path| TokenLoader::new(path, create_token));
+        let unrestricted = unrestricted.transpose().map_err(GatewayError::UnrestrictedToken)?;
         let named = create_named_tokens(read_token_file(path.as_deref(), &known)?.tokens);
         for token in named.values().filter(|token| token.permissions.expires.is_none()) {
             tracing::warn!("token {} never expires; run `silverbrook token renew`", token.name);
@@ -128,15 +128,28 @@ impl TokenTable {
     }
 
     pub fn authenticate_token(&self, token: Option<&str>) -> Result<Arc<Token>, Problem> {
-        let refuse_token = || {
-            let detail = "expected `Authorization: Bearer TOKEN` with a token of this gateway";
-            Problem::new(ErrorCode::Unauthorized, detail)
-        };
-        let digest = compute_token_digest(token.ok_or_else(refuse_token)?);
-        if let Some(token) =
-            self.unrestricted.as_ref().filter(|token| token.permissions.digest == digest)
+        self.find_token(compute_token_digest(token.ok_or_else(refuse_token)?))
+    }
+
+    /// Fails if `token` was revoked, has expired, or no longer reads the same accounts.
+    pub fn check_unchanged(&self, token: &Token) -> Result<(), Problem> {
+        let current = self.find_token(token.permissions.digest)?;
+        if current.permissions.accounts == token.permissions.accounts
+            && (current.reads_all_members() || !token.reads_all_members())
         {
-            return Ok(token.clone());
+            return Ok(());
+        }
+        let detail = format!("the accounts of token {} have changed; repeat the call", token.name);
+        Err(Problem::new(ErrorCode::NotReady, detail).with_retry_after(0))
+    }
+
+    fn get_unrestricted(&self) -> Option<Arc<Token>> {
+        self.unrestricted.as_ref()?.get_token()
+    }
+
+    fn find_token(&self, digest: Digest) -> Result<Arc<Token>, Problem> {
+        if let Some(token) = self.get_unrestricted().filter(|it| it.permissions.digest == digest) {
+            return Ok(token);
         }
         let named = self.named.read();
         let token = named
@@ -157,6 +170,9 @@ impl TokenTable {
     }
 
     pub fn check_file(&self) -> Result<(), GatewayError> {
+        if self.unrestricted.is_some() && self.get_unrestricted().is_none() {
+            return Err(GatewayError::InvalidUnrestrictedToken);
+        }
         match &*self.named.read() {
             None => Err(GatewayError::InvalidTokens),
             Some(named) if named.is_empty() && self.unrestricted.is_none() => {
@@ -168,8 +184,8 @@ impl TokenTable {
 
     /// The names that have an unexpired token that may pay.
     pub fn list_paying_names(&self) -> BTreeSet<String> {
-        let named = self.named.read();
-        let tokens = named.iter().flat_map(HashMap::values).chain(&self.unrestricted);
+        let (named, unrestricted) = (self.named.read(), self.get_unrestricted());
+        let tokens = named.iter().flat_map(HashMap::values).chain(&unrestricted);
         let now = Timestamp::now();
         tokens
             .filter(|token| !token.is_read_only())
@@ -188,6 +204,7 @@ impl TokenTable {
 
     /// A file that cannot be read admits no named token, since the edit may have been a revocation.
     pub fn reload_file(&self) {
+        self.unrestricted.iter().for_each(TokenLoader::reload_file);
         let mut known = self.known.lock();
         let tokens = read_token_file(self.path.as_deref(), &known).map(|file| file.tokens);
         let valid = tokens.as_ref().ok().cloned();
@@ -211,27 +228,34 @@ impl TokenTable {
 
 impl CallPolicy for TokenTable {
     fn is_permitted(&self, submission: &Submission) -> bool {
-        let named = self.named.read();
+        let (named, unrestricted) = (self.named.read(), self.get_unrestricted());
         let is_permitted = |token: &Arc<Token>| {
             token.permissions.check_operations(submission.operations()).is_ok()
                 && token.permissions.max_daily_amount == submission.get_daily_limit()
         };
-        match (submission.origin(), &self.unrestricted) {
+        match (submission.origin(), &unrestricted) {
             (Some(origin), Some(token)) if origin.credential == token.permissions.digest => true,
             (Some(origin), _) => {
                 named.iter().filter_map(|named| named.get(&origin.credential)).any(is_permitted)
             }
             // An earlier release stored the call, with its owner at most.
             (None, _) => submission.get_owner().is_none_or(|owner| {
-                let tokens = named.iter().flat_map(HashMap::values).chain(&self.unrestricted);
+                let tokens = named.iter().flat_map(HashMap::values).chain(&unrestricted);
                 tokens.filter(|token| token.owner == owner).any(is_permitted)
             }),
         }
     }
 }
 
+fn refuse_token() -> Problem {
+    let detail = "expected `Authorization: Bearer TOKEN` with a token of this gateway";
+    Problem::new(ErrorCode::Unauthorized, detail)
+}
+
 fn read_token_file(path: Option<&Path>, known: &KnownTokens) -> Result<TokenFile, GatewayError> {
     let Some(path) = path else { return Ok(TokenFile::default()) };
+    check_not_deleted(path)
+        .map_err(|error| GatewayError::TokenFile(path.to_owned(), error.to_string()))?;
     let file = TokenFile::read(path)?;
     file.check_limits_kept(&known.tokens)
         .map_err(|detail| GatewayError::TokenFile(path.to_owned(), detail))?;
@@ -252,7 +276,9 @@ fn create_named_tokens(named_permissions: NamedPermissions) -> HashMap<Digest, A
 
 impl Token {
     fn new(name: &str, permissions: Permissions) -> Arc<Self> {
-        Arc::new(Self { name: name.to_owned(), owner: Owner::from_name(name), permissions })
+        let (owner, caller_id) =
+            (Owner::from_name(name), CallerId::Key(Digest::compute("token name", &name).0));
+        Arc::new(Self { name: name.to_owned(), owner, caller_id, permissions })
     }
 
     /// A token that no caller has, for looking up the keys of `name`.

@@ -1,5 +1,6 @@
 //! The data directory of a mirror: its layout, its genesis, and what a restart of the ledger does to it.
 
+use std::io::Write;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -21,6 +22,7 @@ use crate::progress::Progress;
 const STORE_NAME: &str = "store";
 const ARCHIVES_NAME: &str = "archives";
 const GENESIS_NAME: &str = "genesis";
+const TOKEN_NAME: &str = "token";
 const GENESIS_TIMEOUT: Duration = Duration::from_secs(60);
 const GENESIS_RETRY_DELAY: Duration = Duration::from_secs(1);
 
@@ -44,6 +46,22 @@ impl MirrorDirectory {
             genesis_file: directory.join("genesis.json"),
             accounts_file: directory.join("accounts.bin"),
         }
+    }
+
+    /// Returns the path of the default token file, which it creates if it is missing.
+    pub(crate) fn prepare_token_file(&self) -> Result<PathBuf, NodeError> {
+        let path = self.0.join(TOKEN_NAME);
+        let write_token = || {
+            let mut file = tempfile::NamedTempFile::new_in(&self.0)?;
+            writeln!(file, "{}", hex::encode(rand::random::<[u8; 32]>()))?;
+            file.as_file().sync_all()?;
+            file.persist_noclobber(&path).map_err(std::io::Error::from)
+        };
+        if !path.exists() {
+            write_token().map_err(|error| NodeError::from_file(&path, error))?;
+        }
+        tracing::info!(?path, "reads need the bearer token in this file");
+        Ok(path)
     }
 
     /// Creates the directories and the genesis descriptor, and sets `config.archive_dir`. Fails if the
@@ -91,7 +109,7 @@ impl MirrorDirectory {
     }
 
     fn check_unused(&self) -> Result<(), NodeError> {
-        let own_names = [STORE_NAME, ARCHIVES_NAME, GENESIS_NAME, "lost+found"];
+        let own_names = [STORE_NAME, ARCHIVES_NAME, GENESIS_NAME, TOKEN_NAME, "lost+found"];
         let mut entries = std::fs::read_dir(&self.0).into_iter().flatten().flatten();
         match entries.find(|entry| own_names.iter().all(|name| entry.file_name() != *name)) {
             Some(entry) if !self.get_store_path().exists() => {

@@ -8,10 +8,10 @@ use std::time::{Duration, Instant};
 
 use futures_util::future::join_all;
 use rand::seq::IndexedRandom;
-use silverbrook_api::paths;
+use silverbrook_api::{NodeStatus, paths};
 use silverbrook_client::CallError;
 use silverbrook_runtime::NodeError;
-use silverbrook_types::{Height, ValidatorIndex};
+use silverbrook_types::{Height, ValidatorIndex, compute_quorum};
 use tokio::task::block_in_place;
 use tokio::time::{sleep, sleep_until};
 
@@ -50,9 +50,11 @@ pub(crate) async fn sample_heights(handles: Arc<Handles>) -> Result<(), NodeErro
         let (asked_at, candidates) = (Instant::now(), handles.validators.list_admitting());
         let sample = Vec::from_iter(candidates.sample(&mut rand::rng(), SAMPLE_SIZE).copied());
         let ask = |validator| fetch_height(&handles, validator, Height(0), Duration::ZERO);
-        let mut results = join_all(sample.into_iter().map(ask)).await;
-        results.retain(|result| !result.as_ref().is_err_and(is_key_refused));
-        if 3 * results.iter().flatten().count() > results.len() {
+        let mut results =
+            Vec::from_iter(join_all(sample.iter().copied().map(ask)).await.into_iter().zip(sample));
+        results.retain(|(result, _)| !result.as_ref().is_err_and(is_key_refused));
+        let answered = Vec::from_iter(results.iter().filter(|it| it.0.is_ok()).map(|it| it.1));
+        if 3 * count_current(&handles, &answered).await > results.len() {
             handles.progress.record_sample(asked_at, *handles.certified_height.borrow());
         }
         // The search for the few validators that have admitted the key goes on at once.
@@ -60,6 +62,21 @@ pub(crate) async fn sample_heights(handles: Arc<Handles>) -> Result<(), NodeErro
             sleep_until((asked_at + SAMPLE_INTERVAL).into()).await;
         }
     }
+}
+
+/// How many of `validators` would know of a later height. One without a quorum does not, unless they are so many
+/// that no quorum lacks them all.
+async fn count_current(handles: &Handles, validators: &[ValidatorIndex]) -> usize {
+    let committee = handles.validators.client.committee();
+    if validators.len() > committee.size() - compute_quorum(committee.size()) {
+        return validators.len();
+    }
+    let has_quorum = |&validator| async move {
+        let read = handles.validators.get_endpoint(validator).get_json::<NodeStatus>(paths::STATUS);
+        let status = handles.validators.run_call(validator, CALL_TIMEOUT, read).await;
+        status.is_ok_and(|status| status.validators.voting >= status.validators.quorum)
+    };
+    join_all(validators.iter().map(has_quorum)).await.into_iter().filter(|&it| it).count()
 }
 
 /// Finds new keys, addresses and restarts also while no certificate shows them.
@@ -87,7 +104,11 @@ pub(crate) async fn forward_heartbeats(handles: Arc<Handles>) -> Result<(), Node
         let path = format!("{}?time_ms={time_ms}", paths::HEIGHTS);
         let call =
             handles.validators.get_endpoint(validator).get_bytes(&path, MAX_CERTIFICATE_PAIR_BYTES);
-        handles.validators.run_call(validator, CALL_TIMEOUT, call).await.ok();
+        let result = handles.validators.run_call(validator, CALL_TIMEOUT, call).await;
+        // A faulty source may answer without asking for a batch, so the next request goes to another.
+        if result.is_ok() && handles.finalized_head.borrow().timestamp_ms == time_ms {
+            handles.validators.demote(validator);
+        }
     }
 }
 

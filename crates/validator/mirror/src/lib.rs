@@ -19,6 +19,7 @@ mod transport;
 mod validators;
 
 use std::net::SocketAddr;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -39,11 +40,19 @@ const RESTART_DELAY: Duration = Duration::from_millis(200);
 pub struct MirrorConfig {
     pub directory: MirrorDirectory,
     pub listen: SocketAddr,
-    /// Without it, only callers on this host are served.
-    pub token: Option<String>,
+    pub access: MirrorAccess,
     pub tls: Option<TlsFiles>,
     /// Without `archive_dir`, the archives are in `directory`.
     pub storage: StorageConfig,
+}
+
+pub enum MirrorAccess {
+    /// Callers need the token in this file, which is read again while the mirror runs.
+    TokenFile(PathBuf),
+    /// The same, with a file in the mirror's directory, which is created if it is missing.
+    OwnToken,
+    /// Callers need no token, and only those on this host are served.
+    TrustedLoopback,
 }
 
 /// Follows the ledger of `client` until `shutdown` completes, on a multi-threaded Tokio runtime. Calls
@@ -55,8 +64,9 @@ pub async fn run_mirror(
     shutdown: impl Future<Output = ()>,
 ) -> Result<(), NodeError> {
     let progress = Arc::new(Progress::new(client.epochs().clone()));
-    let (server, listener) = MirrorServer::bind(&config, progress.clone())?;
+    MirrorServer::check_address(&config)?;
     config.directory.prepare(client.epochs(), &mut config.storage)?;
+    let (server, listener) = MirrorServer::bind(&config, progress.clone())?;
     on_listening(server.address);
     let mut running = None;
     let follow = async {
@@ -71,13 +81,17 @@ pub async fn run_mirror(
         }
     };
     let (stop_sender, stopped) = tokio::sync::oneshot::channel::<()>();
-    let serving = tokio::spawn(server.clone().serve_calls(listener, async { _ = stopped.await }));
+    let mut serving =
+        tokio::spawn(server.clone().serve_calls(listener, async { _ = stopped.await }));
     let result: Result<(), NodeError> = tokio::select! {
         result = follow => result,
         () = shutdown => Ok(()),
+        _ = &mut serving => Err(NodeError::Panic("the listener")),
     };
     let stopped = running.map_or(Ok(()), Services::stop);
     drop(stop_sender);
-    serving.await.map_err(|_| NodeError::Panic("the listener"))?;
+    if !serving.is_finished() {
+        serving.await.map_err(|_| NodeError::Panic("the listener"))?;
+    }
     result.and(stopped)
 }

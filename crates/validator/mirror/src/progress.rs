@@ -104,11 +104,12 @@ impl Progress {
     /// `/ready` shows the last failure. The log has one for each `WARNING_INTERVAL`.
     pub fn report_failure(&self, message: String) {
         let (mut state, now) = (self.state.lock(), Instant::now());
+        state.last_failure = Some((now, message.clone()));
         if state.warned_at.is_none_or(|time| now - time >= WARNING_INTERVAL) {
             state.warned_at = Some(now);
+            drop(state);
             tracing::warn!("{message}");
         }
-        state.last_failure = Some((now, message));
     }
 
     /// Fails unless the mirror is ready. Returns the lowest height that a read may have.
@@ -159,7 +160,7 @@ impl State {
                 format!("the mirror is at height {own_height} of {}", newest.unwrap_or(oldest))
             }
             (None, _) => format!(
-                "the mirror is at height {own_height}, and too few validators have shown theirs in \
+                "the mirror is at height {own_height}, and too few validators with a quorum have shown theirs in \
                  the last {MAX_LAG:?}"
             ),
         };

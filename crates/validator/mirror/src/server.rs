@@ -7,6 +7,7 @@ use std::time::Duration;
 use axum::extract::{Request, State};
 use axum::http::header::CONTENT_TYPE;
 use axum::http::request::Parts;
+use axum::middleware::from_fn;
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use axum::{Json, Router};
@@ -17,8 +18,9 @@ use prometheus_client::registry::Registry;
 use silverbrook_api::server::{ProblemResponse, Query, add_fallbacks};
 use silverbrook_api::{EmptyQuery, ErrorCode, Problem, paths};
 use silverbrook_http_server::{
-    Application, CallClass, CertificateLoader, Encryption, Peer, Server, ServerLimits, TlsFiles,
-    fit_connection_limit, get_bearer_token, is_addressed_to_loopback,
+    Application, CallClass, CallerId, CertificateLoader, CredentialCheck, Encryption, Peer, Server,
+    ServerLimits, TlsFiles, TokenLoader, fit_connection_limit, get_bearer_token,
+    is_addressed_to_loopback,
 };
 use silverbrook_read_api::{self as read_api, ApiError, ReadApi};
 use silverbrook_runtime::NodeError;
@@ -30,20 +32,19 @@ use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 use crate::progress::{MirrorStatus, Progress};
-use crate::{MirrorConfig, transfers};
+use crate::{MirrorAccess, MirrorConfig, transfers};
 
 /// Descriptors for storage, beyond those of the connections.
 const RESERVED_DESCRIPTORS: usize = 512;
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(2);
-const CERTIFICATE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
-/// They need no token.
-const MONITORING_PATHS: [&str; 4] = [paths::HEALTH, paths::READY, paths::STATUS, paths::METRICS];
+/// A new token or certificate takes effect within this time.
+const RELOAD_INTERVAL: Duration = Duration::from_millis(250);
 
 pub(crate) struct MirrorServer {
     pub address: SocketAddr,
     server: Server,
-    /// Its comparison takes constant time.
-    token_hash: Option<blake3::Hash>,
+    /// The comparison of hashes takes constant time. `None` if loopback is trusted.
+    token: Option<Arc<TokenLoader<blake3::Hash>>>,
     certificate: Option<CertificateLoader>,
     progress: Arc<Progress>,
     /// `None` while the services start.
@@ -64,7 +65,10 @@ struct MirrorDocument;
 
 /// The document that a mirror serves at `/openapi.json`.
 pub fn build_openapi_document() -> utoipa::openapi::OpenApi {
-    build_monitoring_routes().into_openapi().merge_from(build_read_routes().into_openapi())
+    let mut document =
+        build_monitoring_routes().into_openapi().merge_from(build_read_routes().into_openapi());
+    read_api::describe_access(&mut document);
+    document
 }
 
 pub(crate) fn build_read_routes() -> OpenApiRouter<Arc<ReadApi>> {
@@ -80,16 +84,30 @@ fn build_monitoring_routes() -> OpenApiRouter<Arc<MirrorServer>> {
 }
 
 impl MirrorServer {
+    pub fn check_address(config: &MirrorConfig) -> Result<(), NodeError> {
+        let (address, is_open) =
+            (config.listen, matches!(config.access, MirrorAccess::TrustedLoopback));
+        if !address.ip().is_loopback() && (is_open || config.tls.is_none()) {
+            return Err(NodeError::Config(format!(
+                "--listen {address} is not loopback, so it needs --tls-certificate and --tls-key, and a token \
+                 from --token-file or the data directory"
+            )));
+        }
+        Ok(())
+    }
+
     pub fn bind(
         config: &MirrorConfig,
         progress: Arc<Progress>,
     ) -> Result<(Arc<Self>, TcpListener), NodeError> {
         let address = config.listen;
-        if !address.ip().is_loopback() && (config.token.is_none() || config.tls.is_none()) {
-            return Err(NodeError::Config(format!(
-                "--listen {address} is not loopback, so it needs --token-file, --tls-certificate and --tls-key"
-            )));
-        }
+        let token_path = match &config.access {
+            MirrorAccess::TokenFile(path) => Some(path.clone()),
+            MirrorAccess::OwnToken => Some(config.directory.prepare_token_file()?),
+            MirrorAccess::TrustedLoopback => None,
+        };
+        let token = token_path.map(|path| TokenLoader::new(path, hash_token).map(Arc::new));
+        let token = token.transpose().map_err(|error| NodeError::Config(error.to_string()))?;
         let load_certificate = |files: &TlsFiles| {
             CertificateLoader::new(files.clone()).map_err(|error| {
                 NodeError::Config(format!("{}: {error}", files.describe_failure()))
@@ -109,7 +127,7 @@ impl MirrorServer {
         let server = Self {
             address: listener.local_addr().map_err(describe_error)?,
             server: Server::new(limits),
-            token_hash: config.token.as_ref().map(|token| blake3::hash(token.as_bytes())),
+            token,
             certificate,
             progress,
             read_routes: RwLock::default(),
@@ -118,7 +136,8 @@ impl MirrorServer {
     }
 
     pub fn set_read_routes(&self, routes: Option<Router>) {
-        *self.read_routes.write() = routes.map(add_fallbacks);
+        *self.read_routes.write() = routes
+            .map(|routes| add_fallbacks(routes.route_layer(from_fn(read_api::run_as_caller))));
     }
 
     pub async fn serve_calls(
@@ -132,40 +151,58 @@ impl MirrorServer {
         let router = add_fallbacks(router).fallback(forward_read).with_state(self.clone());
         let encryption = (self.certificate.as_ref())
             .map_or(Encryption::None, |it| Encryption::Required(it.identity.clone()));
-        let reload_certificate = async {
+        let reload_files = async {
             loop {
-                tokio::time::sleep(CERTIFICATE_CHECK_INTERVAL).await;
+                tokio::time::sleep(RELOAD_INTERVAL).await;
+                self.token.iter().for_each(|token| token.reload_file());
                 self.certificate.iter().for_each(CertificateLoader::reload_files);
             }
         };
         tokio::select! {
             () = self.server.serve_connections(listener, encryption, self.clone(), router, shutdown) => {}
-            () = reload_certificate => {}
+            () = reload_files => {}
         }
     }
 }
 
 impl Application for MirrorServer {
     fn admit_call(&self, head: &mut Parts, peer: Peer) -> Result<CallClass, Problem> {
-        if MONITORING_PATHS.contains(&head.uri.path()) {
-            return Ok(CallClass::Monitoring);
-        }
-        let refusal = match self.token_hash {
-            Some(hash)
-                if get_bearer_token(head).is_some_and(|it| blake3::hash(it.as_bytes()) == hash) =>
-            {
-                None
+        match (read_api::classify_public_path(head.uri.path()), self.authenticate_call(head, peer))
+        {
+            (Some(CallClass::Monitoring), _) => Ok(CallClass::Monitoring),
+            (_, Ok(())) => Ok(CallClass::Authenticated),
+            (class, Err(problem)) => {
+                head.extensions.insert(CallerId::Anonymous);
+                class.ok_or(problem)
             }
-            Some(_) => Some(
-                "send `Authorization: Bearer TOKEN`, with the token of the mirror's --token-file",
-            ),
-            None if peer.address.is_loopback() && is_addressed_to_loopback(head) => None,
-            None => Some("without --token-file, the mirror serves only direct calls to loopback"),
-        };
-        refusal.map_or(Ok(CallClass::Authenticated), |detail| {
-            Err(Problem::new(ErrorCode::Unauthorized, detail))
-        })
+        }
     }
+}
+
+impl MirrorServer {
+    fn authenticate_call(&self, head: &mut Parts, peer: Peer) -> Result<(), Problem> {
+        let refuse = |detail| Problem::new(ErrorCode::Unauthorized, detail);
+        let Some(token) = self.token.clone() else {
+            let is_local = peer.address.is_loopback() && is_addressed_to_loopback(head);
+            let detail = "with --trust-loopback, the mirror serves only direct calls to loopback";
+            return is_local.then_some(()).ok_or_else(|| refuse(detail));
+        };
+        let hash = get_bearer_token(head).map(hash_token);
+        let check_token = move || {
+            let detail = "send `Authorization: Bearer TOKEN`, with the token of the mirror's --token-file, or \
+                          else of the file `token` in its data directory";
+            (hash.is_some() && hash == token.get_token())
+                .then_some(())
+                .ok_or_else(|| refuse(detail))
+        };
+        check_token()?;
+        head.extensions.insert(CredentialCheck(Arc::new(check_token)));
+        Ok(())
+    }
+}
+
+fn hash_token(text: &str) -> blake3::Hash {
+    blake3::hash(text.as_bytes())
 }
 
 async fn forward_read(State(server): ServerState, request: Request) -> Result<Response, ApiError> {
@@ -235,5 +272,10 @@ async fn get_readiness(
     State(server): ServerState,
     _: Query<EmptyQuery>,
 ) -> Result<&'static str, ApiError> {
+    if server.token.as_ref().is_some_and(|token| token.get_token().is_none()) {
+        let detail =
+            "the token file is invalid, so every read is refused; the mirror's log has the cause";
+        return Err(ApiError::new_retryable(ErrorCode::NotReady, detail));
+    }
     server.progress.check_ready().map(|()| "ready\n")
 }

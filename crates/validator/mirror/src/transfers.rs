@@ -65,6 +65,11 @@ pub(crate) async fn list_transfers(
             let detail = format!("the mirror is at height {finalized}, below {awaited_height}");
             return Err(ApiError::new_retryable(ErrorCode::HeightNotReached, detail));
         }
+        // No page has such a cursor, so it is another ledger's, and would skip transfers.
+        if start.height > finalized.next() {
+            let detail = format!("the mirror is at height {finalized}, below the cursor {start}");
+            return Err(ApiError::new_retryable(ErrorCode::HeightNotReached, detail));
+        }
         let height = query.to_height.unwrap_or(finalized);
         let limit = query.limit.unwrap_or(DEFAULT_PAGE_ENTRIES).clamp(1, MAX_PAGE_ENTRIES);
         let (records, next) = handles.storage.read_transfers(start, height, limit)?;

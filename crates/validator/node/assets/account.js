@@ -68,19 +68,23 @@ async function lookUpAccount(text, { members, status }) {
 }
 
 // A plain link cannot carry the token.
-function createDownloadLink(label, path, fileName, fetchBlob, handleError) {
+function createDownloadLink(label, path, fileName, fetchFile, handleError) {
   const link = createElement("a", { href: path }, label);
   link.addEventListener("click", async (event) => {
     event.preventDefault();
+    let text = label;
     link.textContent = `${label} (loading)`;
     try {
-      const href = URL.createObjectURL(await fetchBlob(path));
-      createElement("a", { href, download: fileName }).click();
+      const { blob, firstHeight } = await fetchFile(path);
+      const href = URL.createObjectURL(blob);
+      const download = firstHeight ? fileName.replace(".", `-from-height-${firstHeight}.`) : fileName;
+      createElement("a", { href, download }).click();
       URL.revokeObjectURL(href);
+      if (firstHeight) text = `${label} (from height ${formatNumber(firstHeight)}; earlier ones are pruned)`;
     } catch (error) {
       handleError(error);
     }
-    link.textContent = label;
+    link.textContent = text;
   });
   return link;
 }
@@ -95,11 +99,18 @@ async function fetchAllPages(path) {
     statement.entries.push(...page.entries);
     statement.next_cursor = page.next_cursor;
   }
-  return new Blob([JSON.stringify(statement, null, 2)], { type: "application/json" });
+  return { blob: new Blob([JSON.stringify(statement, null, 2)], { type: "application/json" }) };
 }
 
+// CSV has no field for pruned heights, so the validator refuses it unless the call starts after them.
 async function fetchSpreadsheet(path) {
-  return (await fetchWithToken(`${path}?format=spreadsheet`, STATEMENT_TIMEOUT_MS)).blob();
+  const fetchBlob = async (query) => (await fetchWithToken(`${path}?format=spreadsheet${query}`, STATEMENT_TIMEOUT_MS)).blob();
+  try {
+    return { blob: await fetchBlob("") };
+  } catch (error) {
+    if (error.code !== "history_pruned" || !error.firstHeight) throw error;
+    return { blob: await fetchBlob(`&from_height=${error.firstHeight}`), firstHeight: error.firstHeight };
+  }
 }
 
 function renderFailure(output, { status, code, message }, validatorStatus) {

@@ -43,8 +43,8 @@ export async function fetchJson(path) {
 export async function fetchResponse(path, headers, timeoutMs) {
   const response = await fetch(path, { headers, signal: AbortSignal.timeout(timeoutMs) });
   if (response.ok) return response;
-  const { code, detail } = await response.json().catch(() => ({}));
-  throw Object.assign(new Error(detail ?? `HTTP status ${response.status}`), { status: response.status, code });
+  const { code, detail, first_height: firstHeight } = await response.json().catch(() => ({}));
+  throw Object.assign(new Error(detail ?? `HTTP status ${response.status}`), { status: response.status, code, firstHeight });
 }
 
 function populateElement(element, attributes, children) {

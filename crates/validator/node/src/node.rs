@@ -267,6 +267,10 @@ impl Node {
     }
 
     fn reload_config(&self, config_path: &Path) {
+        if let Err(error) = silverbrook_http_server::check_not_deleted(config_path) {
+            self.access.set_readers(Default::default());
+            return tracing::error!(%error, "SIGHUP has revoked all readers");
+        }
         match NodeConfig::load(config_path) {
             Ok(config) => {
                 self.access.set_readers(config.access.readers.clone());

@@ -10,11 +10,13 @@ use silverbrook_api::{
     AccountRecord, AccountTable, BORSH_CONTENT_TYPE, Certified, ErrorCode, ReadQuery, TimeQuery,
     WaitQuery, paths,
 };
+use silverbrook_read_store::CertifiedState;
 use silverbrook_state::AccountProof;
 use silverbrook_storage::Snapshot;
 use silverbrook_types::{Account, AccountId, FinalityCertificate, Height, encode};
 use tokio::time::timeout_at;
 
+use crate::access::Caller;
 use crate::export::ExportBody;
 use crate::history::read_certificate;
 use crate::limits::{compute_deadline, read_state};
@@ -49,7 +51,7 @@ pub(crate) async fn get_account_proof(
 ) -> Result<Borsh<Certified<AccountProof>>, ApiError> {
     api.wait_for_state(query).await?;
     let current = read_state(&api.handles)?;
-    let value = current.state.prove_account(account);
+    let value = prove_account(&current, account, Caller::get_current())?;
     Ok(Borsh(Certified { certificate: current.certificate.clone(), value }))
 }
 
@@ -182,5 +184,16 @@ pub(crate) fn read_account(
         let detail = format!("account {account} does not exist: height {height} has {count}");
         return Err(ApiError::new(ErrorCode::UnknownAccount, detail));
     };
+    Caller::get_current().check_owner(Some(owner))?;
     Ok(AccountRecord { account, owner, balance, height })
+}
+
+pub(crate) fn prove_account(
+    current: &CertifiedState,
+    account: AccountId,
+    caller: Caller,
+) -> Result<AccountProof, ApiError> {
+    let existing = current.state.accounts().get(account.0 as usize);
+    existing.map_or(Ok(()), |account| caller.check_owner(Some(account.owner)))?;
+    Ok(current.state.prove_account(account))
 }

@@ -18,6 +18,7 @@ use silverbrook_stark::preemption::{set_preemptible_until, wait_for_urgent_proof
 use tokio::sync::oneshot;
 
 use crate::ApiError;
+use crate::limits::wait_for_turn;
 
 /// Microseconds of reads that need not wait for a proof: a quarter of a core.
 const UNPAUSED_BUDGET: TokenBucket = TokenBucket::new(250_000, 250_000);
@@ -73,10 +74,7 @@ impl BulkPool {
         caller: Option<CallerId>,
         read: impl FnOnce(&dyn Fn() -> bool) -> Result<T, ApiError> + Send + 'static,
     ) -> Result<T, ApiError> {
-        let permit = match caller {
-            Some(caller) => self.turns.acquire(caller).await,
-            None => self.turns.acquire_without_share().await,
-        };
+        let permit = wait_for_turn(&self.turns, caller).await;
         let ((sender, result), budget) = (oneshot::channel(), self.budget.clone());
         let run_task = move || {
             let _permit = permit;

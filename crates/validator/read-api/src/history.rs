@@ -19,6 +19,7 @@ use silverbrook_types::{
     RequestId, RequestKey,
 };
 
+use crate::access::Caller;
 use crate::accounts::read_account;
 use crate::limits::compute_deadline;
 use crate::requests::create_unknown_request_error;
@@ -75,15 +76,16 @@ pub(crate) async fn get_statement(
     let (epochs, encoder) = (api.handles.epochs.clone(), api.clone());
     // A slow download must not keep the store open after a mirror has stopped its services.
     let api = Arc::downgrade(&api);
+    let caller = Caller::get_current();
     let read_page = move |query| {
         let api = api.upgrade();
-        async move {
+        caller.run_future(async move {
             let api = api.ok_or_else(|| ApiError::new_not_ready().0)?;
             let read = |pruned_end| read_statement_page(api.clone(), account, query, pruned_end);
             read_kept_history(|| api.handles.storage.find_pruned_end(), read)
                 .await
                 .map_err(|ApiError(problem)| problem)
-        }
+        })
     };
     if query.format == StatementFormat::Json {
         query.check_cursor()?;

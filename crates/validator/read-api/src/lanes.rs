@@ -199,12 +199,7 @@ impl ReadApi {
         query: LaneQuery,
         read_page: impl FnOnce(&Storage, storage::LaneQuery) -> PageResult<T> + Send + 'static,
     ) -> Result<Certified<LanePage<T>>, ApiError> {
-        let permit = self.limits.lane_reads.clone().acquire_owned().await;
-        let read = self.run_blocking(move |handles| {
-            let _permit = permit;
-            build_lane_page(handles, member, query, read_page)
-        });
-        read.await
+        self.run_lane_read(move |handles| build_lane_page(handles, member, query, read_page)).await
     }
 }
 

@@ -6,6 +6,7 @@
 //! Invariants: a read returns only finalized state whose root matched its certificate; a read that
 //! lacks any of its heights fails; a failed read does not stop the node.
 
+mod access;
 mod accounts;
 mod bulk_pool;
 mod epochs;
@@ -34,9 +35,10 @@ use tokio::sync::{broadcast, watch};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
+pub use self::access::{RemovedMember, classify_public_path, describe_access, run_as_caller};
 use self::bulk_pool::BulkPool;
 use self::limits::Limits;
-pub use self::limits::{Capacity, ReadLimits, compute_deadline, run_as_caller};
+pub use self::limits::{Capacity, ReadLimits, compute_deadline};
 pub use self::receipts::{Receipts, Waiter};
 pub use self::response::{ApiError, Binary, Borsh, decode_body};
 pub use self::timeline::check_timeline;
@@ -91,7 +93,8 @@ impl ReadApi {
         let core_count = std::thread::available_parallelism().map_or(1, usize::from);
         let thread_count = core_count.clamp(MIN_BULK_THREADS, MAX_BULK_THREADS);
         let bulk_pool = BulkPool::start(&handles.supervisor, thread_count)?;
-        Ok(Self { handles: Arc::new(handles), limits: Limits::new(limits), bulk_pool })
+        let limits = Limits::new(limits, &handles.blocking_pool);
+        Ok(Self { handles: Arc::new(handles), limits, bulk_pool })
     }
 
     pub fn get_handles(&self) -> &Handles {

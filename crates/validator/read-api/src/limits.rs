@@ -2,20 +2,18 @@
 
 use std::num::NonZeroU32;
 use std::ops::Deref;
-use std::sync::Arc;
 use std::time::Duration;
 
-use axum::extract::Request;
-use axum::middleware::Next;
-use axum::response::Response;
 use silverbrook_api::{ErrorCode, ReadQuery, convert_wait};
 use silverbrook_fair_semaphore::{FairPermit, FairSemaphore};
 use silverbrook_http_server::{CallPermit, CallPermits, CallerId};
 use silverbrook_read_store::CertifiedState;
+use silverbrook_runtime::blocking_pool::BlockingPool;
 use silverbrook_types::Height;
-use tokio::sync::{Semaphore, oneshot, watch};
+use tokio::sync::{oneshot, watch};
 use tokio::time::Instant;
 
+use crate::access::Caller;
 use crate::response::ApiError;
 use crate::{Handles, ReadApi};
 
@@ -40,24 +38,27 @@ pub(crate) struct Limits {
     /// Apart from `history_reads`, so that bulk reads cannot have a look-up refused.
     pub bulk_reads: Capacity,
     pub account_exports: FairSemaphore<CallerId>,
-    /// Further calls queue.
-    pub lane_reads: Arc<Semaphore>,
+    lane_turns: FairSemaphore<CallerId>,
+    /// One permit for each blocking thread of a validator, whose own queue would be first come, first served.
+    blocking_turns: FairSemaphore<CallerId>,
 }
 
 /// A limit on how many of something exist at once, of which each caller gets a share.
 pub struct Capacity(CallPermits);
 
-tokio::task_local! {
-    static CALLER_ID: Option<CallerId>;
-}
-
-/// Middleware that names the caller for each [`Capacity`] that its handler uses.
-pub async fn run_as_caller(request: Request, next: Next) -> Response {
-    CALLER_ID.scope(request.extensions().get().copied(), next.run(request)).await
-}
-
 fn get_caller_id() -> Option<CallerId> {
-    CALLER_ID.try_with(|&id| id).unwrap_or_default()
+    Caller::get_current().id
+}
+
+/// A caller without a share has no limit of its own.
+pub(crate) async fn wait_for_turn(
+    turns: &FairSemaphore<CallerId>,
+    caller: Option<CallerId>,
+) -> FairPermit {
+    match caller {
+        Some(caller) => turns.acquire(caller).await,
+        None => turns.acquire_without_share().await,
+    }
 }
 
 impl Default for ReadLimits {
@@ -71,13 +72,15 @@ impl Default for ReadLimits {
 }
 
 impl Limits {
-    pub fn new(config: ReadLimits) -> Self {
+    pub fn new(config: ReadLimits, pool: &BlockingPool) -> Self {
+        let thread_count = 2 * pool.get_runtime().metrics().num_workers() + 2;
         Self {
             waiting_reads: Capacity::new("max_waiting_reads", config.max_waiting_reads.get()),
             history_reads: Capacity::new("max_history_reads", config.max_history_reads.get()),
             bulk_reads: Capacity::new("max_history_reads", config.max_history_reads.get()),
             account_exports: FairSemaphore::new(config.max_account_exports.get() as usize),
-            lane_reads: Arc::new(Semaphore::new(MAX_LANE_READS)),
+            lane_turns: FairSemaphore::new(MAX_LANE_READS.min(thread_count / 2)),
+            blocking_turns: FairSemaphore::new(thread_count),
         }
     }
 }
@@ -151,12 +154,7 @@ impl ReadApi {
             return Err(ApiError::new_retryable(ErrorCode::Overloaded, detail));
         }
         let _waiting_permit = self.limits.waiting_reads.try_acquire()?;
-        let wait = tokio::time::timeout(EXPORT_QUEUE_TIMEOUT, async {
-            match caller {
-                Some(caller) => exports.acquire(caller).await,
-                None => exports.acquire_without_share().await,
-            }
-        });
+        let wait = tokio::time::timeout(EXPORT_QUEUE_TIMEOUT, wait_for_turn(exports, caller));
         let outcome = self.handles.supervisor.run_until_stop(wait).await;
         outcome.ok_or_else(ApiError::new_not_ready)?.map_err(|_| {
             let detail =
@@ -183,10 +181,36 @@ impl ReadApi {
         &self,
         read: impl FnOnce(&Handles) -> Result<T, ApiError> + Send + 'static,
     ) -> Result<T, ApiError> {
-        let (permit, handles) = (self.limits.history_reads.try_acquire()?, self.handles.clone());
+        self.run_in_turn(false, read).await
+    }
+
+    /// Like [`Self::run_blocking`], for a page of a key lane.
+    pub(crate) async fn run_lane_read<T: Send + 'static>(
+        &self,
+        read: impl FnOnce(&Handles) -> Result<T, ApiError> + Send + 'static,
+    ) -> Result<T, ApiError> {
+        self.run_in_turn(true, read).await
+    }
+
+    /// Callers take turns, and each call counts against `max_history_reads` while it waits.
+    async fn run_in_turn<T: Send + 'static>(
+        &self,
+        is_lane_read: bool,
+        read: impl FnOnce(&Handles) -> Result<T, ApiError> + Send + 'static,
+    ) -> Result<T, ApiError> {
+        let (limits, handles, caller_id) = (&self.limits, self.handles.clone(), get_caller_id());
+        let permits = (
+            limits.history_reads.try_acquire()?,
+            if is_lane_read {
+                Some(wait_for_turn(&limits.lane_turns, caller_id).await)
+            } else {
+                None
+            },
+            wait_for_turn(&limits.blocking_turns, caller_id).await,
+        );
         let (caller, _is_waiting) = oneshot::channel::<()>();
         let task = self.handles.blocking_pool.spawn_task(move || {
-            let _permit = permit;
+            let _permits = permits;
             if caller.is_closed() { Err(ApiError::new_not_ready()) } else { read(&handles) }
         });
         task.await.map_err(ApiError::new_internal)?

@@ -35,7 +35,7 @@ pub struct Arguments {
     read: ReadArguments,
     /// Audit each new bundle and link it to the last, until a check fails, the ledger forks or it rolls back
     #[arg(long, conflicts_with = "bundle")]
-    follow: bool,
+    pub follow: bool,
     /// Time between rounds of --follow
     #[arg(long, value_name = "SECONDS", default_value = "5", requires = "follow", value_parser = parse_seconds)]
     interval: Duration,

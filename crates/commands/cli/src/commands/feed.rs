@@ -53,7 +53,7 @@ pub struct Arguments {
     reference: Option<Reference>,
     /// Keep printing transfers as they are finalized
     #[arg(long, conflicts_with = "archive")]
-    follow: bool,
+    pub follow: bool,
 }
 
 #[derive(Serialize)]

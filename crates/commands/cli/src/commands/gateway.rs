@@ -11,7 +11,7 @@ use silverbrook_types::MemberIndex;
 
 use super::tls_arguments::TlsArguments;
 use crate::error::InputError;
-use crate::keys::{KeyKind, read_key_file, write_key_file};
+use crate::keys::{KeyKind, write_key_file};
 use crate::process::{disable_huge_pages, listen_for_termination};
 use crate::session::LedgerArguments;
 use crate::submitter::RetentionArguments;
@@ -30,7 +30,8 @@ pub struct Arguments {
     /// A cache of the member's idempotency keys, which is rebuilt from the ledger if it is lost or old
     #[arg(long, value_name = "DIR")]
     data_dir: PathBuf,
-    /// Holds a bearer token that may do everything: 64 hexadecimal digits, readable only by its owner
+    /// Holds a bearer token that may do everything: 64 hexadecimal digits, readable only by its owner.
+    /// Replacing it needs no restart
     #[arg(long, value_name = "FILE", required_unless_present = "tokens")]
     token_file: Option<PathBuf>,
     /// Named tokens with their limits, from `silverbrook token add`. Changes need no restart
@@ -88,13 +89,12 @@ impl Arguments {
         if let Some(path) = self.token_file.as_ref().filter(|path| self.create && !path.exists()) {
             write_key_file(path, KeyKind::GatewayToken, &rand::random())?;
         }
-        let token = self.token_file.map(|path| read_key_file(&path, KeyKind::GatewayToken));
         let default_log = self.tokens.as_ref().map(|path| path.with_added_extension("log"));
         let config = GatewayConfig {
             listen: self.listen,
             data_dir: self.data_dir,
             is_first_start: self.create,
-            token: token.transpose()?.map(hex::encode),
+            token_file: self.token_file,
             named_tokens_file: self.tokens,
             call_log_file: self.call_log.or(default_log),
             submitter: self.retention.create_config(Duration::from_secs(self.expiry)),
@@ -110,6 +110,7 @@ impl Arguments {
                 | GatewayError::ExposedStore { .. }
                 | GatewayError::TransferKey(_)
                 | GatewayError::TokenFile(..)
+                | GatewayError::UnrestrictedToken(_)
                 | GatewayError::DamagedStore { .. }
                 | GatewayError::StoreFormat(_)
                 | GatewayError::ForeignStore(_)),

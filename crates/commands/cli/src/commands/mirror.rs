@@ -4,13 +4,12 @@ use std::net::SocketAddr;
 use std::num::NonZeroU32;
 use std::path::PathBuf;
 
-use silverbrook_mirror::{MirrorConfig, MirrorDirectory, run_mirror};
+use silverbrook_mirror::{MirrorAccess, MirrorConfig, MirrorDirectory, run_mirror};
 use silverbrook_node::StorageConfig;
 use silverbrook_types::MemberIndex;
 
 use super::node::convert_node_result;
 use super::tls_arguments::TlsArguments;
-use crate::keys::{KeyKind, read_key_file};
 use crate::process::{listen_for_termination, log_hangups};
 use crate::session::LedgerArguments;
 
@@ -24,12 +23,16 @@ pub struct Arguments {
     /// Holds the replayed history, the archives and genesis. It is created if it is missing
     #[arg(long, value_name = "DIR")]
     data_dir: PathBuf,
-    /// Any address other than loopback needs --token-file and TLS
+    /// Any address other than loopback needs TLS
     #[arg(long, value_name = "ADDRESS", default_value = "127.0.0.1:8800")]
     listen: SocketAddr,
-    /// Holds the bearer token of all callers: 64 hexadecimal digits, readable only by its owner
+    /// Holds the bearer token of all callers: 64 hexadecimal digits, readable only by its owner. Replacing it
+    /// needs no restart [default: token in --data-dir, which is created if it is missing]
     #[arg(long, value_name = "FILE")]
     token_file: Option<PathBuf>,
+    /// Serve every program on this host without a token. Never give it behind a proxy or tunnel
+    #[arg(long, conflicts_with = "token_file")]
+    trust_loopback: bool,
     #[command(flatten)]
     tls: TlsArguments,
     /// Write the archives here. A start first replays those that are ahead of the mirror
@@ -53,11 +56,15 @@ impl Arguments {
         if self.member.is_none() {
             session.load_token_key()?;
         }
-        let token = self.token_file.map(|path| read_key_file(&path, KeyKind::GatewayToken));
+        let access = match self.token_file {
+            Some(path) => MirrorAccess::TokenFile(path),
+            None if self.trust_loopback => MirrorAccess::TrustedLoopback,
+            None => MirrorAccess::OwnToken,
+        };
         let config = MirrorConfig {
             directory: MirrorDirectory(self.data_dir),
             listen: self.listen,
-            token: token.transpose()?.map(hex::encode),
+            access,
             tls: self.tls.get_files(),
             storage: StorageConfig {
                 archive_dir: self.archive_dir,

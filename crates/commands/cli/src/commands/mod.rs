@@ -115,6 +115,18 @@ pub enum Command {
 }
 
 impl Command {
+    /// Whether it runs until it is stopped, so that a blocked standard error must not stop its work.
+    pub fn is_service(&self) -> bool {
+        matches!(
+            self,
+            Self::Node(_)
+                | Self::Gateway(_)
+                | Self::Mirror(_)
+                | Self::Feed(feed::Arguments { follow: true, .. })
+                | Self::Audit(audit::Arguments { follow: true, .. })
+        )
+    }
+
     pub fn run(self) -> anyhow::Result<()> {
         match self {
             Self::Demo(arguments) => block_on(arguments.run()),

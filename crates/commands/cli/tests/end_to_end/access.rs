@@ -7,9 +7,13 @@ use reqwest::Certificate;
 use reqwest::blocking::{Client, RequestBuilder};
 use rustix::process::Signal;
 use serde_json::Value;
+use silverbrook_api::GrantQuery;
+use silverbrook_types::{AccountId, GrantCondition, GrantFilter, MemberIndex, encode};
 
+use crate::epochs::{apply_change, submit_transfer};
 use crate::gateway::{CREATE, start_gateway};
 use crate::harness::{Workspace, lock_machine, wait_until};
+use crate::reads::write_profile;
 
 const PUBLIC_PATHS: &[&str] = &[
     "/health",
@@ -147,4 +151,91 @@ fn check_public_paths(http: &Client, base_url: &str) {
     let local_call =
         http.get(format!("{}/v1/accounts/1", base_url.replace("0.0.0.0", "127.0.0.1")));
     assert_eq!(send_call(local_call).0, 401);
+}
+
+#[test]
+fn removed_member_empties_its_accounts_and_reads_only_its_own_on_every_route() {
+    let (_lock, workspace) = (lock_machine(), Workspace::new());
+    let devnet =
+        workspace.start_devnet_of_size(5, "--accounts 10 --set access.trust_loopback=false");
+    let (url, profile) = (devnet.get_field(0, "api_url"), write_profile(&workspace, &devnet, 3));
+    let urls = format!("{:?}]", devnet.get_field(3, "api_url"));
+    let all_urls = urls.replace(']', &format!(", {:?}]", devnet.get_field(4, "api_url")));
+    let path = "member-3/profile.toml";
+    workspace.write_file(path, workspace.read_file(path).replace(&urls, &all_urls));
+    let token = workspace.expect_json(0, &format!("access token {profile} --validator 0"));
+    let http = Client::builder().no_proxy().tls_certs_only([]).timeout(None).build().unwrap();
+    let create_call = |method: &str, path: &str| {
+        let call = http.request(method.to_uppercase().parse().unwrap(), format!("{url}{path}"));
+        call.bearer_auth(token["token"].as_str().unwrap())
+    };
+    let waiting = create_call("get", "/v1/accounts/1?min_height=999&wait_ms=20000");
+    let waiting = std::thread::spawn(|| send_call(waiting));
+    apply_change(&workspace, "--remove-member 3");
+    let transfer = format!("transfer {profile} --from 3 --to 1 --amount 5 --timeout 300");
+    let height = workspace.expect_json(0, &format!("{transfer} --key last"))["height"].take();
+    workspace.expect_json(0, &transfer.replace("5 --timeout", "6 --timeout"));
+    for read in ["balance --account 3", "statement --account 3", "feed", "grant list --role owner"]
+    {
+        workspace.expect_json(0, &format!("{read} {profile} --timeout 300"));
+    }
+    assert_ne!(waiting.join().unwrap().0, 200);
+    assert_eq!(
+        send_call(create_call("get", &format!("/v1/accounts/3?min_height={height}"))).0,
+        200
+    );
+
+    let shared_paths =
+        ["/v1/requests", "/v1/certificate", "/v1/finalized", "/v1/heights", "/v1/grants/proof"];
+    let document: Value = send_call(create_call("get", "/openapi.json")).1.parse().unwrap();
+    for (template, operations) in document["paths"].as_object().unwrap() {
+        if !PUBLIC_PATHS.iter().chain(&shared_paths).any(|path| path == template) {
+            let path = template.replace("{member}", "1").replace("{account}", "1");
+            let method = operations.as_object().unwrap().keys().next().unwrap();
+            assert_eq!(
+                send_call(create_call(method, &path.replace(['{', '}'], ""))).0,
+                401,
+                "{path}"
+            );
+        }
+    }
+    let read_grants = |owner, account| {
+        let (condition, accounts) =
+            (GrantCondition::Owner(MemberIndex(owner)), Some(vec![AccountId(account)]));
+        let filter = GrantFilter { condition, start: Default::default(), limit: 1 };
+        let call =
+            create_call("post", "/v1/grants/proof").body(encode(&GrantQuery { filter, accounts }));
+        call.send().unwrap().status()
+    };
+    assert_eq!([read_grants(3, 3), read_grants(1, 3), read_grants(3, 1)], [200, 401, 401]);
+}
+
+#[test]
+fn read_that_waits_during_the_revocation_of_its_reader_gets_401() {
+    let (_lock, workspace) = (lock_machine(), Workspace::new());
+    let devnet = workspace.start_devnet("--accounts 8 --set access.trust_loopback=false");
+    let (root, url) = (devnet.get_genesis_root(), devnet.get_field(1, "api_url"));
+    let create = format!("access init-reader --dir auditor --url {url} --genesis-root {root}");
+    let entry =
+        format!("[access.readers]\nauditor = {}", workspace.expect_json(0, &create)["reader_key"]);
+    let token = workspace.expect_json(0, "access token --profile auditor/profile.toml");
+    let http = Client::builder().no_proxy().tls_certs_only([]).timeout(None).build().unwrap();
+    let create_read = |query: &str| {
+        http.get(format!("{url}/v1/accounts/0?{query}"))
+            .bearer_auth(token["token"].as_str().unwrap())
+    };
+    let config = workspace.read_file("net/validator-1/node.toml");
+    let reload_config = |text: &str, expected_status| {
+        workspace.write_file("net/validator-1/node.toml", text);
+        devnet.send_signal(1, Signal::HUP);
+        wait_until("the readers change", || send_call(create_read("")).0 == expected_status);
+    };
+    reload_config(&config.replace("[access.readers]", &entry), 200);
+    let height = submit_transfer(&workspace, 0, "");
+    let waiting = create_read(&format!("min_height={}&wait_ms=60000", height + 2));
+    let waiting = std::thread::spawn(|| send_call(waiting));
+    submit_transfer(&workspace, 0, "");
+    reload_config(&config, 401);
+    submit_transfer(&workspace, 0, "");
+    assert_eq!(waiting.join().unwrap().0, 401);
 }

@@ -123,6 +123,7 @@ impl TestServer {
             .route("/small", get("small"))
             .route("/page", any(async || "x".repeat(PAGE_BYTES)))
             .route("/echo", post(async |body: Bytes| body))
+            .route("/length", any(async |body: Bytes| body.len().to_string()))
             .route("/wait", get(wait));
         let address = listener.local_addr().unwrap();
         let started = Self { server: server.clone(), counters: counters.clone(), address };

@@ -95,3 +95,13 @@ async fn late_or_long_body_is_refused() {
         assert!(response.contains(expected), "{response}");
     }
 }
+
+#[tokio::test]
+async fn body_of_a_read_is_discarded() {
+    let server = TestServer::start(create_limits()).await;
+    for (method, expected_length) in [("GET", "0"), ("POST", "4")] {
+        let head = format!("{method} /length HTTP/1.1\r\nconnection: close\r\ncontent-length: 4");
+        let response = read_until_closed(server.send_bytes(head + "\r\n\r\nbody").await).await;
+        assert!(response.ends_with(&format!("\r\n{expected_length}")), "{response}");
+    }
+}

@@ -4,4 +4,5 @@ mod batcher;
 mod failover;
 mod hedging;
 mod links;
+mod periods;
 mod pruning;

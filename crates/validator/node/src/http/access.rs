@@ -1,6 +1,7 @@
 //! Who may call which route. A route needs a credential unless `classify_public_path` lists it.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use axum::extract::State;
 use axum::http::StatusCode;
@@ -14,8 +15,10 @@ use silverbrook_access::{AccessToken, ApiCertificate, KeyDirectory};
 use silverbrook_api::server::{ProblemResponse, Query};
 use silverbrook_api::{EmptyQuery, ErrorCode, Problem, paths};
 use silverbrook_http_server::{
-    Application, CallClass, CallerId, Peer, TlsIdentity, get_bearer_token, is_addressed_to_loopback,
+    Application, CallClass, CallerId, CredentialCheck, Peer, TlsIdentity, get_bearer_token,
+    is_addressed_to_loopback,
 };
+use silverbrook_read_api::RemovedMember;
 use silverbrook_types::Ed25519PublicKey;
 
 use super::operator::ASSETS;
@@ -36,24 +39,11 @@ pub(crate) struct AccessControl {
     certificate: ApiCertificate,
 }
 
-/// Returns the class of a call without a credential. None of these routes shows an account.
+/// Returns the class of a call without a credential.
 fn classify_public_path(path: &str) -> Option<CallClass> {
-    match path {
-        paths::HEALTH | paths::READY | paths::METRICS | paths::STATUS => {
-            Some(CallClass::Monitoring)
-        }
-        // `revoke-key` needs these, and a member whose key is stolen may have no token.
-        paths::EPOCHS | paths::CHANGES => Some(CallClass::Reserved),
-        paths::ACTIVITY
-        | paths::AUDIT_BUNDLE
-        | paths::HEADERS
-        | paths::EVIDENCE_PATH
-        | paths::MEMBERS
-        | paths::GENESIS
-        | paths::TLS_CERTIFICATE
-        | paths::OPENAPI => Some(CallClass::Anonymous),
-        _ => ASSETS.iter().any(|asset| asset.0 == path).then_some(CallClass::Anonymous),
-    }
+    let classify_asset =
+        || ASSETS.iter().any(|asset| asset.0 == path).then_some(CallClass::Anonymous);
+    silverbrook_read_api::classify_public_path(path).or_else(classify_asset)
 }
 
 /// Read the validator's TLS certificate
@@ -67,21 +57,6 @@ pub(super) async fn get_tls_certificate(
     _: Query<EmptyQuery>,
 ) -> impl IntoResponse {
     ([(CONTENT_TYPE, "application/x-pem-file")], api.access.certificate.pem.clone())
-}
-
-/// Marks the operations that need a token.
-pub(super) fn describe_access(document: &mut utoipa::openapi::OpenApi) {
-    use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityRequirement, SecurityScheme};
-    let scheme = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
-    document.components.get_or_insert_default().add_security_scheme("token", scheme);
-    document.security = Some(vec![SecurityRequirement::new("token", [""; 0])]);
-    for (path, item) in &mut document.paths.paths {
-        if let (Some(_), Some(operation)) =
-            (classify_public_path(path), item.get.as_mut().or(item.post.as_mut()))
-        {
-            operation.security = Some(Vec::new());
-        }
-    }
 }
 
 impl AccessControl {
@@ -116,8 +91,44 @@ impl AccessControl {
             .map_err(|error| NodeError::from_system("configure TLS", error))
     }
 
-    fn is_admitted(&self, key: Ed25519PublicKey) -> bool {
-        self.directory.find_member(key).is_some() || self.readers.read().values().contains(&key)
+    /// Fails unless the key of `token` is admitted. Returns its member if that was removed, and is no reader.
+    fn find_restriction(&self, token: &AccessToken) -> Result<Option<RemovedMember>, Problem> {
+        let is_reader = || self.readers.read().values().contains(&token.key);
+        match self.directory.find_member(token.key) {
+            Some(member) if !self.directory.is_removed(member) => Ok(None),
+            _ if is_reader() => Ok(None),
+            Some(member) => Ok(Some(RemovedMember(member))),
+            None => Err(create_refusal(format!(
+                "the key {} is not a member's. If it was revoked or replaced, use the key from \
+                 `rotate-key`; otherwise ask this validator's operator to add it to \
+                 [access.readers] in node.toml",
+                token.key
+            ))),
+        }
+    }
+
+    /// Adds what the handler and the response of a call with the valid `token` need.
+    fn restrict_call(
+        self: &Arc<Self>,
+        head: &mut Parts,
+        token: AccessToken,
+    ) -> Result<(), Problem> {
+        let restriction = self.find_restriction(&token)?;
+        if let Some(member) = restriction {
+            member.check_path(head.uri.path())?;
+            head.extensions.insert(member);
+        }
+        // The result of a request is due to its signer, also if a seal retires the key meanwhile.
+        if head.uri.path() != paths::REQUESTS {
+            let access = self.clone();
+            head.extensions.insert(CredentialCheck(Arc::new(move || {
+                if access.find_restriction(&token)?.is_some_and(|it| Some(it) != restriction) {
+                    return Err(create_refusal("the member was removed during this call"));
+                }
+                token.check_expiry(get_unix_ms()).map_err(create_refusal)
+            })));
+        }
+        Ok(())
     }
 }
 
@@ -126,7 +137,10 @@ impl Application for Api {
         let result = match classify_public_path(head.uri.path()) {
             Some(CallClass::Monitoring) => Ok(CallClass::Monitoring),
             public_class => match self.authenticate_call(head, peer) {
-                Ok(()) => Ok(CallClass::Authenticated),
+                Ok(Some(token)) if public_class.is_none() => {
+                    self.access.restrict_call(head, token).map(|()| CallClass::Authenticated)
+                }
+                Ok(_) => Ok(CallClass::Authenticated),
                 Err(problem) => public_class.ok_or(problem),
             },
         };
@@ -155,10 +169,11 @@ impl Application for Api {
 }
 
 impl Api {
-    fn authenticate_call(&self, head: &Parts, peer: Peer) -> Result<(), Problem> {
+    /// Returns no token for a trusted caller on loopback.
+    fn authenticate_call(&self, head: &Parts, peer: Peer) -> Result<Option<AccessToken>, Problem> {
         let (access, is_loopback) = (&self.access, peer.address.is_loopback());
         if is_loopback && access.is_loopback_trusted && is_addressed_to_loopback(head) {
-            return Ok(());
+            return Ok(None);
         }
         if !is_loopback && !peer.is_encrypted {
             return Err(create_refusal(
@@ -174,14 +189,7 @@ impl Api {
             )
         })?;
         let token: AccessToken = token.parse().map_err(create_refusal)?;
-        if !access.is_admitted(token.key) {
-            return Err(create_refusal(format!(
-                "the key {} is not a member's. If it was revoked or replaced, use the key from \
-                 `rotate-key`; otherwise ask this validator's operator to add it to \
-                 [access.readers] in node.toml",
-                token.key
-            )));
-        }
+        access.find_restriction(&token)?;
         if access.verified_tokens.get(&token).is_none() {
             let caller = Caller { address: peer.address, class: CallClass::Anonymous };
             let member_count = self.handles.identity.epochs.get_latest().members.member_count();
@@ -200,7 +208,7 @@ impl Api {
         if access.directory.find_member(token.key).is_some() {
             token.check_member_lifetime(get_unix_ms()).map_err(create_refusal)?;
         }
-        token.check_expiry(get_unix_ms()).map_err(create_refusal)
+        token.check_expiry(get_unix_ms()).map(|()| Some(token)).map_err(create_refusal)
     }
 }
 

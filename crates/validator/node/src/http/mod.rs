@@ -100,7 +100,7 @@ struct ApiDocument;
 pub fn build_openapi_document() -> utoipa::openapi::OpenApi {
     let mut document = build_routes().into_openapi();
     document.merge(read_api::build_routes().into_openapi());
-    access::describe_access(&mut document);
+    read_api::describe_access(&mut document);
     document
 }
 

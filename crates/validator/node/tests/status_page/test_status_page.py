@@ -177,7 +177,6 @@ class StatusPageTest(unittest.TestCase):
         self.assertEqual(len(json.loads(texts[0])["entries"]), expected)
         self.assertEqual(len(texts[1].splitlines()), 1 + expected)
 
-    @unittest.skip("known failure: the link asks for a CSV statement from genesis")
     def test_spreadsheet_starts_at_the_first_kept_height_after_pruning(self):
         def answer_statement(route):
             if "from_height=1" in route.request.url:

@@ -3,8 +3,10 @@
 use std::net::TcpStream;
 
 use silverbrook_access::{AccessToken, Audience};
-use silverbrook_api::{ErrorCode, paths};
-use silverbrook_types::{GenesisDescriptor, encode};
+use silverbrook_api::{ErrorCode, GrantQuery, MAX_QUERY_ITEMS, paths};
+use silverbrook_types::{
+    AccountId, GenesisDescriptor, GrantCondition, GrantFilter, GrantKey, MemberIndex, encode,
+};
 
 use crate::cluster::*;
 
@@ -100,6 +102,38 @@ fn waiting_calls_of_one_member_leave_permits_for_another() {
         let status = other_call.send().unwrap().status();
         assert!([200, 404].contains(&status.as_u16()), "another member gets {status}");
     }
+}
+
+#[test]
+fn queued_lane_reads_count_against_their_callers_share() {
+    let cluster = Cluster::start_with(2, |config| {
+        config.limits.max_history_reads = 32.try_into().unwrap();
+    });
+    let url = cluster.get_url(0, "/v1/members/1/lanes/keys?wait_ms=0");
+    let tokens = [0, 1].map(|member| sign_token(&cluster, member));
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let http = reqwest::Client::builder().no_proxy().http2_prior_knowledge().build().unwrap();
+    let start_read = |member: usize| {
+        let call = http.get(&url).bearer_auth(tokens[member]);
+        runtime.spawn(async { call.send().await.unwrap().status() })
+    };
+    wait_until("a read of member 0 is refused", || {
+        let (reads, other_read) = (Vec::from_iter((0..500).map(|_| start_read(0))), start_read(1));
+        assert_eq!(runtime.block_on(other_read).unwrap(), 200);
+        reads.into_iter().filter_map(|read| runtime.block_on(read).ok()).any(|it| it == 503)
+    });
+}
+
+#[test]
+fn grant_query_with_too_many_keys_is_refused_before_it_waits() {
+    let cluster = Cluster::start(1);
+    let keys = (0..=MAX_QUERY_ITEMS as u32)
+        .map(|id| GrantKey { owner: MemberIndex(0), account: AccountId(id) });
+    let (condition, start) = (GrantCondition::Keys(keys.collect()), GrantKey::default());
+    let query = GrantQuery { filter: GrantFilter { condition, start, limit: 1 }, accounts: None };
+    let call =
+        cluster.http.post(cluster.get_url(0, &format!("{}?min_height=999", paths::GRANT_PROOF)));
+    expect_problem(call.body(encode(&query)).send().unwrap(), ErrorCode::Malformed);
 }
 
 #[test]

@@ -268,10 +268,13 @@ fn wiped_own_validator_refuses_unknown_keys_until_it_is_refilled() {
     let output = workspace.run_command(&transfer);
     let text = output.stdout + &output.stderr;
     assert!(output.code == 1 && text.contains("history refill"), "{text}");
+    let (_gateway, caller) = start_gateway(&workspace, CREATE);
+    caller.wait_until_unready("new keys get 410");
     let refill =
         format!("history refill --config {config_path} --archive net/validator-1/archives");
     assert!(workspace.expect_json(0, &refill)["refilled_heights"].as_u64() > Some(0));
     assert_eq!(workspace.expect_json(0, &transfer)["saved_earlier"], false);
+    caller.wait_until_ready();
 }
 
 /// Release 1 has paid these transfers, and this gateway's database lacks their request.

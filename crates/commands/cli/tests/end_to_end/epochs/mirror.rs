@@ -23,6 +23,11 @@ pub struct Mirror {
 
 impl Mirror {
     pub fn start(workspace: &Workspace, arguments: &str) -> Self {
+        let access = if arguments.contains("--token-file") { "" } else { " --trust-loopback" };
+        Self::start_with_token(workspace, &format!("{arguments}{access}"))
+    }
+
+    fn start_with_token(workspace: &Workspace, arguments: &str) -> Self {
         let mut process = workspace.start_command(&format!("{MIRROR} {arguments}"));
         let mut announcement = None;
         wait_until("the mirror listens", || {

@@ -14,6 +14,7 @@ mod reconciliation;
 mod references;
 mod refusals;
 pub mod runs;
+mod shares;
 mod stopping;
 mod system_faults;
 mod token_file;

@@ -5,6 +5,7 @@ mod archives;
 mod audits;
 mod forgeries;
 mod liars;
+mod mirror;
 mod quotas;
 pub mod requests;
 mod system_faults;

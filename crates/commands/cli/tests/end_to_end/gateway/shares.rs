@@ -1,0 +1,90 @@
+//! What holds on every documented route: a token's share, and its revocation during a call. Without a running
+//! validator, each read waits.
+
+use futures_util::future::join_all;
+use reqwest::{Client, Method, RequestBuilder};
+use serde_json::{Value, json};
+
+use super::access::create_workspace;
+use super::refusals::start_with_token;
+use super::tokens::add_token;
+use super::{CREATE, Caller, RUNTIME, create_body, send_call, send_once, start_gateway};
+use crate::harness::wait_until;
+
+const DRY_RUN: &str = "/v1/transfers/dry-run";
+
+/// One call for each operation of the OpenAPI document. The first value tells whether it is a read.
+fn list_calls(caller: &Caller, query: &str) -> Vec<(bool, RequestBuilder)> {
+    let document = caller.get_json("/openapi.json");
+    let paths = document["paths"].as_object().unwrap().iter();
+    let calls = paths.flat_map(|(template, operations)| {
+        operations.as_object().unwrap().keys().map(move |method| {
+            let method: Method = method.to_uppercase().parse().unwrap();
+            let url = format!("{}{}?{query}", caller.url, template.replace(['{', '}'], ""));
+            let is_read = method == Method::GET || template == DRY_RUN;
+            (is_read, caller.http.request(method, url).bearer_auth(&caller.token))
+        })
+    });
+    calls.collect()
+}
+
+fn use_http2(caller: Caller) -> Caller {
+    let builder = Client::builder().no_proxy().tls_certs_only([]).http2_prior_knowledge();
+    Caller { http: builder.build().unwrap(), ..caller }
+}
+
+#[test]
+fn token_that_fills_its_share_with_bodies_is_refused_on_every_route_and_another_on_none() {
+    let workspace = create_workspace();
+    let [token, other_token] =
+        ["dashboard --read-only", "desk"].map(|it| add_token(&workspace, it));
+    let (_process, caller) = start_with_token(&workspace, "data", &token);
+    let (other, caller) = (Caller { token: other_token, ..caller.clone() }, use_http2(caller));
+    let calls = [&caller, &other].map(|caller| list_calls(caller, "unknown=1"));
+    let query = "min_height=999&wait_ms=60000";
+    let start_waiting_call = |body_length: usize| {
+        let body = create_body(0, 1, 1).to_string() + &" ".repeat(body_length);
+        RUNTIME.spawn(send_call(caller.create_post(&format!("{DRY_RUN}?{query}"), "", body)))
+    };
+    // Half of the 65,536 calls, at 2 KiB each.
+    let mut waiting = Vec::from_iter((0..66).map(|_| start_waiting_call(1_000_000)));
+    wait_until("the share is used up", || {
+        waiting.extend((0..50).map(|_| start_waiting_call(0)));
+        assert!(waiting.len() < 10_000, "the bodies do not count");
+        caller.get_json("/v1/token")["code"] == "overloaded"
+    });
+    let [own_calls, other_calls] = calls;
+    for ((_, call), (_, other_call)) in own_calls.into_iter().zip(other_calls) {
+        let description = format!("{call:?}");
+        assert_eq!(send_once(call)["code"], "overloaded", "{description}");
+        assert_eq!(send_once(other_call)["code"], "malformed", "{description}");
+    }
+    waiting.iter().for_each(|call| call.abort());
+}
+
+#[test]
+fn read_that_waits_during_a_revocation_gets_401_on_every_route() {
+    let workspace = create_workspace();
+    let token = add_token(&workspace, "dashboard --read-only");
+    let (_process, caller) = start_with_token(&workspace, "data", &token);
+    let caller = use_http2(caller);
+    let calls = list_calls(&caller, "min_height=999&wait_ms=15000").into_iter();
+    let responses = RUNTIME.spawn(join_all(calls.filter(|it| it.0).map(|it| send_call(it.1))));
+    // It follows the reads on their connection.
+    assert_eq!(caller.get_json("/v1/token")["name"], "dashboard");
+    workspace.expect_json(0, "token revoke --tokens tokens.toml --name dashboard");
+    for response in RUNTIME.block_on(responses).unwrap() {
+        assert_eq!(response.unwrap()["code"], "unauthorized");
+    }
+}
+
+#[test]
+fn legs_of_zero_count_towards_the_limit_on_transfers() {
+    let workspace = create_workspace();
+    let (_process, caller) = start_gateway(&workspace, CREATE);
+    let mut transfers = vec![json!({ "from": 0, "to": 1, "amount": "0", "linked": true }); 1024];
+    transfers.push(json!({ "from": 0, "to": 1, "amount": "1" }));
+    let body = json!({ "transfers": transfers });
+    let response: Value = caller.post_once("/v1/transfers?wait_ms=0", "key", body);
+    assert_eq!(response["code"], "invalid_request", "{response}");
+}

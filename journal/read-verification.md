@@ -1,0 +1,28 @@
+# What a read falls back to
+
+A tester showed that one 410 from the own validator replaced a feed's proof by that validator's JSON. The rule is now that no single server's refusal lowers what an answer needs.
+
+## The feed after a 410
+
+| Option | Result |
+| --- | --- |
+| Fall back to the own validator once f + 1 have refused the proof | Rejected by reading. On any pruned ledger the others refuse truthfully, so the own validator could still forge the page, and that page runs on to the latest height |
+| Fail over through all validators in turn | Rejected by reading. Where all have pruned, 400 calls in a row exceed a gateway's 10 s |
+| Ask the member's validator, then 2f + 1 at once, and else take equal JSON from f + 1 | Chosen |
+
+**Cost.** Heights in the first minute after pruned history that only the own validator keeps, and whose proof it lacks, are now refused. `--validator` still reads them.
+A read of pruned history makes one more round of calls. Neither was measured.
+
+## Pages that end differently
+
+A page ends at a limit on work, which depends on whether the validator has the own log. A fixed number of heights would make all pages equal, but either tiny or unbounded in work.
+So the client accepts a common prefix. It prefers equal pages for 2 s, because a faulty validator that answers first could otherwise cut every page to one entry.
+
+## What still has no proof
+
+A statement, a search and the past balance of one account rest on the own validator, or on f + 1 others. Two ways to end that were examined, and neither was built:
+
+- **Always ask f + 1.** With 400 validators, each page would be computed 267 times, and after pruning only the own validator has the answer to a search.
+- **Derive them from the proved feed.** That shows every omission, but reads the member's whole feed for the period instead of an index, and a statement also needs a proved balance at one end, which for a past height is the table of all accounts.
+
+A caller that needs the proof can have it today: `feed --account` and `--reference-prefix` filter the proved feed, and `balance --proof` checks a past balance against the state root.
