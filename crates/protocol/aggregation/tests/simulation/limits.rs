@@ -145,6 +145,30 @@ fn lag_slows_ordering_only_for_the_time_that_the_process_ran() {
 }
 
 #[test]
+#[ignore = "known failure: the outage counts as a shortage of capacity, which takes 25 s to decay"]
+fn outage_of_the_aggregators_does_not_slow_ordering_ten_seconds_after_it() {
+    const OUTAGE_END_MS: u64 = 185_000;
+    const MAX_INTERVAL_MS: u64 = 250;
+    // This validator only votes, and has no link to one that aggregates.
+    let mut peers = PeerTable::new(ValidatorIndex(0), 4);
+    let mut scheduler = Scheduler::new(0, peers.clone(), 0, LEAF.end, 0);
+    scheduler.handle_stored_aggregate(0, create_proof(Span::from_origin(LEAF.start)));
+    (0..OUTAGE_END_MS).step_by(100).for_each(|now_ms| drop(scheduler.run_tick(now_ms)));
+
+    peers.set_connected(PEER, true);
+    scheduler.handle_peers(peers);
+    scheduler.handle_stored_aggregate(OUTAGE_END_MS, create_proof(Span::from_origin(LEAF.end)));
+    for now_ms in (OUTAGE_END_MS..=OUTAGE_END_MS + 10_000).step_by(100) {
+        scheduler.run_tick(now_ms);
+    }
+    let interval_ms = scheduler.get_min_batch_interval_ms();
+    assert!(
+        interval_ms <= MAX_INTERVAL_MS,
+        "the batch interval is {interval_ms} ms without any lag, expected at most {MAX_INTERVAL_MS}"
+    );
+}
+
+#[test]
 fn trailing_validator_starts_a_job_only_once_the_lag_is_urgent() {
     for (is_trailing, end_ms, expected) in
         [(false, 5000, true), (true, 5000, false), (true, 25_000, true)]
