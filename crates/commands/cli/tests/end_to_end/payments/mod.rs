@@ -1,5 +1,6 @@
 //! The commands that pay, and `request`, after a failed link, a lying validator or a failed write.
 
+mod closed_payee;
 mod concurrent;
 mod file_layout;
 mod proxy;

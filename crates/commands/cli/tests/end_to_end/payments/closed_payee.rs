@@ -1,0 +1,20 @@
+//! The prediction of a file whose payee takes no deposits.
+
+use jiff::{SignedDuration, Timestamp};
+
+use crate::harness::{Workspace, lock_machine};
+
+#[test]
+#[ignore = "known failure: a file's prediction omits `deposits_suspended` and `retired_account`"]
+fn file_is_not_partly_paid_if_a_payee_has_suspended_deposits() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let _devnet = workspace.start_devnet("--accounts 8");
+    let expires_at = Timestamp::now() + SignedDuration::from_hours(1);
+    let terms = format!("--account 3 --grantee 2 --lock --expires-at {expires_at}");
+    workspace.expect_json(0, &format!("grant create --cluster net {terms}"));
+    workspace.expect_json(0, "revoke-key --cluster net --member 3");
+
+    workspace.write_file("rows.csv", "from,to,amount\n0,1,100\n0,3,200\n");
+    let result = workspace.expect_json(1, "submit --cluster net --transfers rows.csv");
+    assert_eq!(result["paid_now"], 0, "{result}");
+}
