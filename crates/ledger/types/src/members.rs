@@ -144,10 +144,11 @@ impl MemberRegistry {
         self.timeline_id
     }
 
-    /// Whether `request`, if it verifies in the earlier epoch `other`, also verifies here.
+    /// Whether `request`, if it verifies in the earlier or later epoch `other`, also verifies here.
     pub fn accepts_request_of(&self, other: &Self, request: &Request) -> bool {
         self.timeline_id == other.timeline_id
             && self.has_same_key(other, request.key.member)
+            && request.check_form(self).is_ok()
             && request.check_bindings(self).is_ok()
     }
 

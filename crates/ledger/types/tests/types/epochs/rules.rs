@@ -79,7 +79,11 @@ fn reference_of_over_35_characters_needs_rules_2() {
         (Ok(()), Err(error.into()))
     );
     chain.seal_change(chain.approve_change(Authority::Quorum, vec![ACTIVATION], 0..3));
-    assert_eq!(long.check_form(&chain.epochs.get_latest().members), Ok(()));
+    let latest = chain.epochs.get_latest();
+    assert_eq!(long.check_form(&latest.members), Ok(()));
+    // A replica that is still before the seal would be banned for forwarding it.
+    assert!(!members.accepts_request_of(&latest.members, &long));
+    assert!(members.accepts_request_of(&latest.members, &short));
 }
 
 #[test]
