@@ -14,3 +14,5 @@ control was the gateway's `--expiry`.
 
 A daily limit relied on the expiry: one that is 120 s into a day keeps a call out of the previous day. A deadline can be earlier than that, so
 such a call waits until the ledger's time has entered its day.
+
+**Later.** The first and the third choice proved wrong: [a miss is now recorded, and near deadlines share a request only if they are close](negative-answers.md).

@@ -72,3 +72,7 @@ earlier objection, that a request needs an operation and a refused key must stay
 Deleted: the history of permissions, its record in the tokens file, the barrier, and the rule for a day's last 2 minutes.
 What remains is a copy that arrives after the refusal at a gateway with wider limits. It cannot be told from a retry after a raised limit, which must pay.
 The limit on gateways with different tokens files, above, now applies only to such a copy.
+
+## Later
+
+A refusal now [names its call and binds late copies too](negative-answers.md). A validator publishes its ordered height before it acts on it, so the first limit above has ended.

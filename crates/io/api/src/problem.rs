@@ -116,7 +116,7 @@ pub enum ErrorCode {
     ResultPending,
     /// Gateway only: the request expired without executing.
     RequestExpired,
-    /// Gateway only: the ledger's time has passed the call's deadline, and its key is unused. This is final.
+    /// Gateway only: a call with this key has missed its deadline, so the key never pays. This is final.
     DeadlinePassed,
     /// The server has failed, and its log has the cause.
     Internal,

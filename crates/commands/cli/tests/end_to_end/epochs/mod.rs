@@ -8,6 +8,7 @@ mod faults;
 pub mod grants;
 mod key_files;
 mod keys;
+pub mod library;
 pub mod members;
 pub mod mirror;
 mod removal;

@@ -1,0 +1,36 @@
+# What an answer needs before it says "unpaid"
+
+**Problem.** Model-made testers showed 24 defects in 0.5.0 in which an answer was wrong, or a call executed after a final refusal. With no fault at all, 10 of 144 parallel
+`transfer` commands paid and then reported that they had not. Each path inferred "not paid" from its own clock, a timeout, or what it had read so far.
+
+**Decision.** A negative answer rests on one of four kinds of evidence, which are the scopes of `UnpaidProof` in the client crate. Anything else is `unknown`, 503 or 504.
+
+| Evidence | Claim | Answers that use it |
+| --- | --- | --- |
+| The lane through a `ConfirmedHeight` | Unpaid so far | A look-up's 404, a grant's or a run's 422, 410 |
+| The lane through a finalized timestamp beyond an expiry | These attempts never execute | `expired`, `request_expired`, `deadline_passed` and `refused` rows of `submit` |
+| A saved refusal | This call does not execute for 10 minutes | 403 |
+| A saved missed deadline | The key never pays | 409 `deadline_passed`, and that status of `transfer`, `grant` and `open-account` |
+
+Two answers have other evidence. The library's `Expired` needs a quorum's signed statements of absence, or operations that it never signed. A run whose name the command has just generated reports rows that it never sent as `refused`.
+
+## Choices
+
+| Question | Chosen | Rejected |
+| --- | --- | --- |
+| How does a refusal name its call? | A second call without operations, whose key is a digest of the owner, the key and the contents | The owner and contents in the placeholder's annotation: the cache holds one record per key, and a gateway of 0.5.0 would take the unknown annotation for a use of the key |
+| Does a refusal still use the plain key? | Yes, since only that excludes a signed request. Other names sign again | The refusal's digest in every payment: it would halve the calls per request |
+| Which clock ends the 10 minutes? | The ledger's. A gateway whose own clock is past them saves a placeholder before it signs | The gateway's: a fast one would pay before `refused_until_ms` |
+| A missed deadline | The ordinary record of the key, with a placeholder. So it has the scope of a payment for names, UUIDs and commands, with no further rule | A separate digest, as for a refusal: commands and UUIDs would need their own cases |
+| Who saves it? | The sender, in place of the call | The waiting caller: after a 504 nobody would, and a look-up would have to write |
+| When? | After a finalized timestamp beyond the deadline | At once by the local clock, which saves a batch: a fast clock would use up the key of a call that has time left |
+| A request that looks stale | It stays pending, and is signed again if its key is unused | Proving it stale: that takes up to 10 s more, and a batch on an idle ledger |
+| Near deadlines | Calls share a request within a factor of two of their remaining time, and are signed again when the local clock passes its expiry | One request per deadline: thousands a second in an auction. Only signing again: a chain of close deadlines would expire each request in transit |
+| `Unknown` in the library | `submit_request` takes the caller's part, so the old example is right unchanged | A second method: programs that follow the old example would keep the defect |
+
+## Costs
+
+- A missed deadline takes one more batch before its answer, and leaves a record.
+- A raised limit does not help the same call under the same key for 10 minutes.
+- A profile with fewer URLs than a quorum saves a placeholder for each confirmation.
+- For 10 minutes after a refusal or a start, each call costs one more look-up in the key cache.
