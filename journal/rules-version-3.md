@@ -15,7 +15,8 @@ The circuit numbers accounts in order, and nobody knows how many the lost height
 | The restart retires a range, voters deny transfers to it, and the next opener skips it | Kept. Voters need only the range, so the rule follows from the chain |
 
 The range covers 1,000 numbers beyond all that the proposer knows of, and an approver refuses one that ends below an account that its profile has opened. The proposal proves where it starts,
-so a proposer cannot retire a live account. **Cost:** the first opener spends that much of its quota, sends five more requests, and owns that many empty accounts. Members that skip at once open up to 250 more each.
+so a proposer cannot retire a live account. **Cost:** the first opener spends that much of its quota, reads the table of accounts, sends four more requests, and owns that many empty accounts. Members that skip at once open up to 250 more each.
+At first a member with a small quota spent all of it, and got no account. It is now refused until another has skipped the range.
 
 A member's index is not retired. Only a quorum assigns one, and the manual says to admit members in their earlier order.
 

@@ -22,7 +22,7 @@ pub(crate) struct OpeningState {
 impl Client {
     /// Call it before a request with [`Operation::OpenAccount`], which may otherwise get a number that
     /// takes no deposits. The circuit assigns numbers in order, so this opens the retired ones that
-    /// remain. They count against the quota of `signer`.
+    /// remain. They count against the quota of `signer`, so this fails if they would exhaust it.
     pub async fn skip_retired_accounts(
         &self,
         signer: &RequestSigner,
@@ -38,8 +38,20 @@ impl Client {
                 *skipped_end = end;
                 return Ok(());
             }
-            // The first outcome shows how many remain.
-            let mut count = 1;
+            let table = self.get_all_accounts(Height(0), timeout).await?;
+            let remaining = end.0.saturating_sub(table.state().account_count());
+            let quota =
+                table.state().quotas().get(signer.member().as_usize()).copied().unwrap_or(0);
+            if quota == 0 {
+                return Ok(());
+            } else if quota <= remaining {
+                let detail = format!(
+                    "a restart has retired the next {remaining} account numbers, and this member's quota is \
+                     {quota}; repeat the call once a member with a greater quota has opened an account"
+                );
+                return Err(ClientError::Refused(Problem::new(ErrorCode::NotReady, detail)));
+            }
+            let mut count = remaining.min(MAX_SKIPPED_PER_REQUEST);
             while count > 0 {
                 let signed = signer.sign_request(
                     vec![Operation::OpenAccount; count as usize],

@@ -71,8 +71,7 @@ impl Disk {
         };
         self.history.iter().rev().for_each(|(batch, _)| state.add_earlier_batch(batch));
         for (finalized, _) in &self.history {
-            state.grants =
-                state.grants.apply_batch(finalized.header().timestamp_ms, &finalized.batch);
+            state.grants = state.grants.apply_finalized_batch(finalized);
         }
         state
     }

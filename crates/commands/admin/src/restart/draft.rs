@@ -28,7 +28,7 @@ use crate::change_file::{ChangeFile, ValidityArguments, write_output};
 use crate::seal_files::read_chains;
 
 /// The next member that opens an account first opens the retired ones, which count against its quota.
-const MAX_DEFAULT_RETIRED_ACCOUNTS: u64 = 1_000;
+const MAX_DEFAULT_RETIRED_ACCOUNTS: u32 = 1_000;
 
 #[derive(clap::Args)]
 pub(crate) struct DraftArguments {
@@ -44,7 +44,7 @@ pub(crate) struct DraftArguments {
     /// Leave out the heights that are ordered but have no certificate, although they may be saved
     #[arg(long, requires = "restart_from")]
     finalized_only: bool,
-    /// Assume that saved heights are lost, and retire this many account numbers, which they may have used [default: a tenth of the remaining quotas, and at most 1,000]
+    /// Assume that saved heights are lost, and retire this many account numbers, which they may have used [default: half of the greatest remaining quota, and at most 1,000]
     #[arg(long, value_name = "COUNT", requires = "restart_from")]
     retire_accounts: Option<u32>,
     /// The proposed restart to which --replace-key adds validator keys
@@ -129,8 +129,8 @@ impl DraftArguments {
                  theirs, `change apply` will refuse this restart: propose it with --validators"
             );
         }
-        let quota_sum: u64 = state.quotas().iter().copied().map(u64::from).sum();
-        let default_margin = (quota_sum / 10).min(MAX_DEFAULT_RETIRED_ACCOUNTS) as u32;
+        let max_quota = state.quotas().iter().copied().max().unwrap_or(0);
+        let default_margin = (max_quota / 2).min(MAX_DEFAULT_RETIRED_ACCOUNTS);
         let request = DraftRequest {
             may_discard_heights: self.finalized_only
                 || self.retire_accounts.is_some()

@@ -55,7 +55,7 @@ impl Mirror {
         self.process.wait_for_exit();
     }
 
-    fn list_transfers(&self, height: u64, limit: usize) -> Vec<Value> {
+    pub fn list_transfers(&self, height: u64, limit: usize) -> Vec<Value> {
         let (mut entries, mut cursor) = (Vec::new(), "0-0".to_owned());
         loop {
             let query = format!("cursor={cursor}&limit={limit}&to_height={height}");

@@ -1,5 +1,7 @@
 //! What needs a changed clock: the repair of a ledger time that ran ahead, and the end of a notice period.
 
+mod record;
+
 use jiff::{SignedDuration, Timestamp};
 use rustix::process::Signal;
 use serde_json::{Value, json};
@@ -214,6 +216,7 @@ fn member_installs_the_admin_key_that_a_quorum_approved_after_the_notice_period(
 }
 
 #[test]
+#[ignore = "needs the Debian package libfaketime"]
 fn time_repair_keeps_a_grants_expiry_and_key_and_moves_a_daily_total() {
     let (_machine, workspace) = (lock_machine(), Workspace::new());
     let devnet = workspace.start_devnet("--accounts 8");

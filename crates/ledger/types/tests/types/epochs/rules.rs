@@ -160,7 +160,7 @@ fn row_guard_needs_a_salt_under_rules_2_and_is_then_in_both_lanes() {
 fn rules_2_needs_circuit_2_and_an_unknown_version_is_named() {
     let error = RulesError::Circuit(2);
     assert_eq!(TestChain::with_rules(2, CIRCUIT_1_PARAMETERS).err(), Some(error.into()));
-    for version in [0, 3, limits::TEST_RULES_VERSION] {
+    for version in [0, limits::RULES_VERSION + 1, limits::TEST_RULES_VERSION] {
         let expected = RulesError::UnknownVersion(version).into();
         assert_eq!(TestChain::with_rules(version, Digest::default()).err(), Some(expected));
     }

@@ -109,5 +109,19 @@ fn member_whose_admission_was_discarded_cannot_rejoin_with_its_revoked_key() {
     submit_transfer(&workspace, 0, "");
     let admission =
         "change propose --cluster net --output again.json --add-member net/validator-4/member.json";
-    workspace.expect_error(2, admission, "in force");
+    workspace.expect_json(0, admission);
+    workspace.expect_error(2, &format!("change apply again.json {CLUSTER}"), "retired key");
+}
+
+#[test]
+#[ignore = "known failure: a restart undoes a revocation of which only an absent member has the record"]
+fn key_that_an_absent_member_revoked_does_not_pay_after_a_restart() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let (mut devnet, _) = start_with_backup(&workspace);
+    workspace.expect_json(0, &format!("revoke-key {CLUSTER} --member 3"));
+    lose_later_heights(&workspace, &devnet);
+    propose_restart(&workspace, 0);
+    complete_restart(&workspace, &mut devnet, CONSENT);
+    let theft = workspace.run_command(&format!("transfer {CLUSTER} --from 3 --to 4 --amount 1"));
+    assert_ne!(theft.code, 0, "{}", theft.stdout);
 }
