@@ -1,6 +1,7 @@
 //! A quorum of admin keys restarts a halted ledger.
 
 mod numbers;
+mod quotas;
 mod state;
 
 use super::{CLUSTER, audit_ledger, rotate_key, submit_transfer, wait_until_voting};
