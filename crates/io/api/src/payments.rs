@@ -19,7 +19,7 @@ pub struct PaymentSearch {
     pub queries: Vec<PaymentQuery>,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub enum PaymentQuery {
     /// `reference` is compared byte for byte with a text, or with the decimal digits of a number above 0.
     Reference { to: AccountId, reference: String },

@@ -11,8 +11,10 @@ use std::time::Duration;
 use silverbrook_api::{ErrorCode, Problem};
 use silverbrook_client::{Client, HistoryReader, RequestSigner};
 use silverbrook_runs::{
-    ClientLedger, FileCheck, Index, PaymentFile, Turn, check_keyed_file, get_index_directory,
+    ClientLedger, FileCheck, Index, PaymentFile, RunError, SavedCall, SavedIds, Turn, Waivers,
+    check_keyed_file, compare_saved_ids, get_index_directory,
 };
+use silverbrook_submitter::IdempotencyKey;
 use silverbrook_types::{Height, Operation, Transfer, ValidatorIndex};
 use tokio::runtime::Handle;
 use tokio::sync::{Mutex, mpsc, oneshot};
@@ -43,11 +45,22 @@ struct Worker {
 struct Search {
     /// A call that has ended frees its file.
     file: Weak<PaymentFile>,
-    token: Arc<Token>,
-    is_repeat: bool,
-    turn: Turn,
-    /// Closed once the call has timed out, which cancels the search.
-    result: oneshot::Sender<Result<FileCheck, Problem>>,
+    task: Task,
+}
+
+/// Each `result` is closed once the call has timed out, which cancels the search.
+enum Task {
+    CheckFile(FileQuery, oneshot::Sender<Result<FileCheck, Problem>>),
+    CompareIds(SavedCall, oneshot::Sender<Result<SavedIds, Problem>>),
+}
+
+/// One attempt at a file whose key is unused.
+pub struct FileQuery {
+    pub key: IdempotencyKey,
+    pub token: Arc<Token>,
+    pub is_repeat: bool,
+    pub ignores_pruned: bool,
+    pub turn: Turn,
 }
 
 impl PaidRowFinder {
@@ -64,28 +77,50 @@ impl PaidRowFinder {
         Self { sender, worker: Arc::new(worker), ignores_pruned }
     }
 
-    /// Compares `file` with every payment through at least `min_height`, which is finalized. A token
+    /// Compares `file` with every payment through at least `min_height`, which a quorum has confirmed. A token
     /// learns nothing about the payments from other accounts than its own.
-    pub async fn find_rows(
+    pub async fn check_file(
         &self,
         file: &Arc<PaymentFile>,
-        token: &Arc<Token>,
+        mut query: FileQuery,
         min_height: Height,
-        is_repeat: bool,
-        turn: Turn,
     ) -> Result<FileCheck, Problem> {
+        query.ignores_pruned |= self.ignores_pruned;
+        self.run_search(file, min_height, |result| Task::CheckFile(query, result)).await
+    }
+
+    /// For a `call` that has the transfers of `file`.
+    pub async fn compare_ids(
+        &self,
+        file: &Arc<PaymentFile>,
+        call: SavedCall,
+        ignores_pruned: bool,
+    ) -> Result<SavedIds, Problem> {
+        match self
+            .run_search(file, call.time.height, |result| Task::CompareIds(call, result))
+            .await?
+        {
+            SavedIds::Unknown if ignores_pruned || self.ignores_pruned => Ok(SavedIds::Equal),
+            ids => Ok(ids),
+        }
+    }
+
+    async fn run_search<T>(
+        &self,
+        file: &Arc<PaymentFile>,
+        min_height: Height,
+        create_task: impl FnOnce(oneshot::Sender<Result<T, Problem>>) -> Task,
+    ) -> Result<T, Problem> {
         self.worker.ledger.client().raise_verified_height(min_height);
         let (result, receiver) = oneshot::channel();
-        let search =
-            Search { file: Arc::downgrade(file), token: token.clone(), is_repeat, turn, result };
+        let search = Search { file: Arc::downgrade(file), task: create_task(result) };
         let answer = async {
             self.sender.send(search).await.ok()?;
             receiver.await.ok()
         };
-        let rows = timeout(SEARCH_TIMEOUT, answer).await.ok().flatten().ok_or_else(|| {
+        timeout(SEARCH_TIMEOUT, answer).await.ok().flatten().ok_or_else(|| {
             describe_failure(format_args!("it did not finish within {SEARCH_TIMEOUT:?}"))
-        })??;
-        Ok(FileCheck { gap: rows.gap.filter(|_| !self.ignores_pruned), ..rows })
+        })?
     }
 
     /// Answers the searches on a thread of its own, because the index waits for the disk.
@@ -123,25 +158,36 @@ impl Worker {
             if let Err(problem) = &index {
                 tracing::warn!("cannot update {}: {problem}", self.directory.display());
             }
-            for Search { file, token, is_repeat, turn, mut result } in searches {
+            for Search { file, task } in searches {
                 let Some(file) = file.upgrade() else { continue };
-                let is_visible = |&transfer: &Transfer| {
-                    token.check_debits(&[Operation::Transfer(transfer)]).is_ok()
-                };
-                let check = async {
-                    let (ledger, index) = (&self.ledger, index.as_ref().map_err(Problem::clone)?);
-                    let check =
-                        check_keyed_file(ledger, index, &file, &is_visible, is_repeat, turn);
-                    check.await.map_err(describe_failure)
-                };
-                let check = tokio::select! {
-                    biased;
-                    () = result.closed() => continue,
-                    check = check => check,
-                };
-                _ = result.send(check);
+                match task {
+                    Task::CheckFile(query, result) => {
+                        let check =
+                            async |index: &Index| self.check_file(index, &file, query).await;
+                        send_result(&index, result, check).await;
+                    }
+                    Task::CompareIds(call, result) => {
+                        let compare = async |index: &Index| {
+                            compare_saved_ids(&self.ledger, index, &file, &call).await
+                        };
+                        send_result(&index, result, compare).await;
+                    }
+                }
             }
         }
+    }
+
+    async fn check_file(
+        &self,
+        index: &Index,
+        file: &PaymentFile,
+        FileQuery { key, token, is_repeat, ignores_pruned, turn }: FileQuery,
+    ) -> Result<FileCheck, RunError> {
+        let is_visible =
+            |&transfer: &Transfer| token.check_debits(&[Operation::Transfer(transfer)]).is_ok();
+        let earliest_payment_ms = if ignores_pruned { u64::MAX } else { 0 };
+        let waivers = Waivers { is_repeat, earliest_payment_ms };
+        check_keyed_file(&self.ledger, index, (file, &key), &is_visible, waivers, turn).await
     }
 
     /// Opens the index each time, so that an operator may delete or replace it.
@@ -151,6 +197,21 @@ impl Worker {
         let index = index.map_err(describe_failure)?;
         index.synchronize_payments(&self.ledger).await.map_err(describe_failure)?;
         Ok(index)
+    }
+}
+
+/// Stops `search` once nobody waits for `result`.
+async fn send_result<T>(
+    index: &Result<Index, Problem>,
+    mut result: oneshot::Sender<Result<T, Problem>>,
+    search: impl AsyncFnOnce(&Index) -> Result<T, RunError>,
+) {
+    let search =
+        async { search(index.as_ref().map_err(Problem::clone)?).await.map_err(describe_failure) };
+    tokio::select! {
+        biased;
+        () = result.closed() => {}
+        value = search => drop(result.send(value)),
     }
 }
 

@@ -19,8 +19,8 @@ use silverbrook_api::server::{ProblemResponse, Query};
 use silverbrook_api::{ErrorCode, Problem, convert_wait};
 use silverbrook_client::Rfc3339Time;
 use silverbrook_runs::{
-    ControlTotals, LedgerTime, PayeeCache, PaymentFile, RowReport, RunError, Turn, WOULD_APPLY,
-    format_time, predict_file,
+    ControlTotals, FileRefusal, LedgerTime, PayeeCache, PaymentFile, RowReport, RunError,
+    SavedCall, SavedIds, Turn, WOULD_APPLY, format_time, predict_file,
 };
 use silverbrook_submitter::{CallGuard, CallRecord, Resolution};
 use silverbrook_table::LineErrors;
@@ -36,6 +36,7 @@ use crate::call_log::CallEvent;
 use crate::keys::{KeyAccess, KeyStatus};
 use crate::open_calls::Reservation;
 use crate::open_runs::RunRegistration;
+use crate::paid_rows::FileQuery;
 use crate::reads::{READ_TIMEOUT, TABLE_TIMEOUT, describe_client_error};
 use crate::state::Gateway;
 use crate::writes::{BinaryFile, Caller, KeyHeader, convert_status};
@@ -138,7 +139,7 @@ pub async fn submit_run(
         turn: Default::default(),
         _reservation: reservation,
     });
-    let outcomes = run.resolve_call().await;
+    let outcomes = async { run.check_saved_ids(run.resolve_call().await?).await }.await;
     let Run { gateway, caller, query, .. } = &*run;
     match &outcomes {
         Ok(RunOutcomes::Saved(record)) if !query.dry_run => {
@@ -170,6 +171,14 @@ impl Run {
         }
         if self.query.dry_run {
             access.check_dry_run(&self.call).await?;
+        }
+        // The look-up of an unused key has confirmed the height already.
+        if !matches!(status, KeyStatus::Unused) {
+            self.gateway
+                .submitter
+                .confirm_height(READ_TIMEOUT)
+                .await
+                .map_err(GatewayError::from)?;
         }
         if let Some(outcomes) = self.renew_guard(&mut access).await? {
             return Ok(outcomes);
@@ -286,27 +295,45 @@ impl Run {
     /// The search includes every payment through `height`.
     async fn check_rows_unpaid(&self, height: Height) -> Result<CallGuard> {
         let Self { gateway, caller, query, file, .. } = self;
-        let turn = *self.turn.lock();
-        let check =
-            gateway.paid_rows.find_rows(file, &caller.token, height, query.repeat, turn).await?;
+        let file_query = FileQuery {
+            key: caller.key.clone(),
+            token: caller.token.clone(),
+            is_repeat: query.repeat,
+            ignores_pruned: query.ignore_pruned,
+            turn: *self.turn.lock(),
+        };
+        let check = gateway.paid_rows.check_file(file, file_query, height).await?;
         *self.turn.lock() = check.turn;
-        let mut errors = LineErrors::default();
-        for (line_number, height) in check.matches {
-            errors.push(line_number, format_args!("paid at height {height}"));
+        check.verdict.map_err(describe_refusal)
+    }
+
+    /// A saved key has its result only for the ids that it has paid, which its content digest omits.
+    async fn check_saved_ids(&self, outcomes: RunOutcomes) -> Result<RunOutcomes> {
+        let Self { gateway, query, file, .. } = self;
+        let RunOutcomes::Saved(record) = &outcomes else { return Ok(outcomes) };
+        if file.rows().iter().all(|row| row.id.is_none()) {
+            return Ok(outcomes);
         }
-        errors.into_result().map_err(|errors| {
-            refuse_run(&format!(
-                "rows resemble earlier payments, by the id, or the payee and the reference or amount; \
-                 remove them, or give repeat=true and no paid id if they are new payments: {errors}"
-            ))
-        })?;
-        check.gap.filter(|_| !query.ignore_pruned).map_or(Ok(check.guard), |gap| {
-            Err(refuse_run(&format!(
-                "the validators pruned the member's payments up to {} before this gateway read them, \
-                 so a row may repeat one; give ignore_pruned=true if none was paid by then",
-                format_time(gap.timestamp_ms)
-            )))
-        })
+        let cause = match gateway
+            .paid_rows
+            .compare_ids(file, SavedCall::from(&**record), query.ignore_pruned)
+            .await
+        {
+            Ok(SavedIds::Equal) => return Ok(outcomes),
+            Ok(SavedIds::Changed) => {
+                return self
+                    .convert_status(KeyStatus::Resolved(Resolution::Conflict(record.clone())));
+            }
+            Ok(SavedIds::Unknown) => {
+                "the validators have pruned them; start the member's validator, or give ignore_pruned=true if \
+                 they are unchanged"
+            }
+            Err(_) => "the payment index is not up to date; repeat this call",
+        };
+        let detail = format!(
+            "the key is saved with these transfers, but its ids cannot be compared: {cause}"
+        );
+        Err(Problem::new(ErrorCode::ResultPending, detail).with_retry_after(RETRY_AFTER_MS))
     }
 
     /// The balances include every keyed call that was saved before the look-up of the key.
@@ -348,7 +375,12 @@ impl Run {
         });
         let mut body = Vec::new();
         let written = match self.query.output {
-            RunOutput::Report => self.file.write_report("paid", reports, &mut body),
+            RunOutput::Report => self.file.write_report(
+                "paid",
+                &self.gateway.client.epochs().get_clock(),
+                reports,
+                &mut body,
+            ),
             RunOutput::Rejected => self.file.write_rejected_outcomes(outcomes, &mut body),
         };
         written.expect("a write to memory succeeds");
@@ -383,6 +415,34 @@ fn parse_file(bytes: &[u8], query: &RunQuery) -> std::result::Result<PaymentFile
         format!("every row needs a reference, which identifies it as paid in a later run: {errors}")
     })?;
     Ok(file)
+}
+
+fn describe_refusal(refusal: FileRefusal) -> Problem {
+    match refusal {
+        FileRefusal::Matches(matches) => {
+            let mut errors = LineErrors::default();
+            for (line_number, height) in matches {
+                errors.push(line_number, format_args!("paid at height {height}"));
+            }
+            let errors = errors.into_result().expect_err("there is a match");
+            refuse_run(&format!(
+                "rows resemble earlier payments, by the id, or the payee and the reference or amount; \
+                 remove them, or give repeat=true and no paid id if they are new payments: {errors}"
+            ))
+        }
+        FileRefusal::UsedName { row_count } => {
+            let detail = format!(
+                "the key names a run of `silverbrook submit`, which has paid {row_count} rows; repeat that \
+                 command to get its result, or give a new file a new key"
+            );
+            Problem::new(ErrorCode::RequestConflict, detail)
+        }
+        FileRefusal::Uncovered { end_ms } => refuse_run(&format!(
+            "the validators pruned the member's payments up to {} before this gateway read them, so a \
+             row may repeat one; give ignore_pruned=true if none was paid by then",
+            format_time(end_ms)
+        )),
+    }
 }
 
 fn refuse_run(cause: &str) -> Problem {

@@ -10,15 +10,17 @@ use silverbrook_types::{Call, ContentDigest, KeyDigest, Lane, Reference, SignedR
 use tokio::time::Instant;
 use uuid::Uuid;
 
+use crate::check::{Identity, PaymentCheck, Verdict};
 use crate::error::Result;
 use crate::guard::{Attachment, create_call_guard};
 use crate::ledger::{
     advance_ledger_time, prove_missed_deadline, select_expiry_ms, send_placeholder,
 };
 use crate::matching::Class;
-use crate::programs::ProgramPayments;
 use crate::sender::{KeyUse, RequestEnd, Sender, find_key_use};
-use crate::{Doubt, Index, Ledger, LedgerTime, PaymentFile, PaymentRow, SavedCall, Turn};
+use crate::{
+    Choice, Doubt, Index, Ledger, Meaning, PaymentFile, PaymentRow, SavedCall, Turn, Waivers,
+};
 
 /// The last bytes of a generated key are a checksum of the others.
 const KEY_CHECKSUM_START: usize = 12;
@@ -58,6 +60,13 @@ pub struct CallChecker<'a, L> {
     pub turn: Turn,
 }
 
+/// The applied call of a command with the same operations and references.
+struct EqualCall {
+    saved: SavedCall,
+    generated_key: Option<[u8; 16]>,
+    has_chosen_key: bool,
+}
+
 /// A UUIDv7 that is recognized as generated when a retry gives it as `--key`.
 pub fn generate_key() -> IdempotencyKey {
     let key = Uuid::from_bytes(add_key_checksum(Uuid::now_v7().into_bytes()));
@@ -69,11 +78,22 @@ pub fn compute_call_key(content_digest: ContentDigest) -> KeyDigest {
     KeyDigest::compute("keyless call", &content_digest)
 }
 
+/// The same, for the calls of commands whose keys the user chose.
+pub(crate) fn compute_keyed_call_key(content_digest: ContentDigest) -> KeyDigest {
+    KeyDigest::compute("keyed call", &content_digest)
+}
+
 impl<L: Ledger> CallChecker<'_, L> {
     /// For a call whose key is unused. Returns the guard that it must carry.
     pub async fn check_call(&mut self) -> Result<CallGuard> {
-        let checked = self.turn.wait_for_lock(self.ledger, self.index).await?;
-        self.check_at(checked).await
+        let file = self.convert_call();
+        let mut check = self.create_check(&file);
+        loop {
+            check.update_view(self.ledger, self.index, &mut self.turn).await?;
+            if let Some(guard) = self.check_view(&check, &file)? {
+                return Ok(guard);
+            }
+        }
     }
 
     /// Pays under a key that was generated just now, so no history of keys is read. Passes the first signature
@@ -90,8 +110,11 @@ impl<L: Ledger> CallChecker<'_, L> {
             (options.key.compute_digest(), None, None);
         // The height of the last signature, through which the key is unused.
         let mut unused_height = None;
+        let file = self.convert_call();
+        let mut check = self.create_check(&file);
         loop {
-            let checked = self.turn.wait_for_lock(ledger, index).await?;
+            check.update_view(ledger, index, &mut self.turn).await?;
+            let checked = check.time;
             // A retry under the printed key may have overtaken this command.
             if let Some((saved, last_key)) = index.find_call(self.compute_call_key())?
                 && last_key.is_some()
@@ -110,8 +133,9 @@ impl<L: Ledger> CallChecker<'_, L> {
                     }
                 });
             }
+            let Some(guard) = self.check_view(&check, &file)? else { continue };
             let mut calls = vec![Call { key: Some(key), ..call.clone() }];
-            calls.extend(self.check_at(checked).await?.create_calls(key));
+            calls.extend(guard.create_calls(key));
             let mut sender = Sender::new(ledger, Lane::Keys, checked);
             sender.previous_id = previous_id;
             let is_missed = prove_missed_deadline(ledger, checked, options.deadline_ms).is_some();
@@ -154,77 +178,116 @@ impl<L: Ledger> CallChecker<'_, L> {
 
     /// Must be a command's last step, since an equal command on this host is a new payment from then on.
     pub fn finish_call(&self, end: &CallEnd) -> Result<()> {
-        let key = self.compute_call_key();
-        let saved = match end {
+        let mut seen = match end {
             CallEnd::Unknown(_) => return Ok(()),
-            // The user has declared the call distinct from the last equal one.
-            _ if self.options.is_repeat => self.index.find_call(key)?.map(|(last, _)| last),
-            // Its result says nothing about an attempt without a key.
-            _ if parse_generated_key(&self.options.key).is_none() => return Ok(()),
-            CallEnd::Saved(saved) | CallEnd::SavedEarlier(saved) => Some(saved.clone()),
-            CallEnd::Expired | CallEnd::DeadlinePassed => None,
+            CallEnd::Saved(saved) | CallEnd::SavedEarlier(saved) => vec![saved.clone()],
+            _ => Vec::new(),
         };
-        self.index.mark_call_reported(key, saved.as_ref())
+        // The user has declared the call distinct from the last equal ones.
+        if self.options.is_repeat {
+            seen.extend(self.list_equal_calls()?.into_iter().map(|call| call.saved));
+        }
+        // The result under a chosen key says nothing about an attempt without one.
+        let ends_attempt = self.options.is_repeat || self.is_keyless();
+        self.index.mark_calls_reported(ends_attempt.then(|| self.compute_call_key()), &seen)
     }
 
-    async fn check_at(&self, checked: LedgerTime) -> Result<CallGuard> {
-        let Self { index, call, options, .. } = *self;
-        let generated_key = parse_generated_key(&options.key);
+    /// Has no rows unless the call consists of transfers.
+    fn convert_call(&self) -> PaymentFile {
+        convert_to_file(self.call, &self.options.key)
+            .unwrap_or(PaymentFile { call_class: Some(Class::Keyless), ..PaymentFile::default() })
+    }
+
+    fn create_check<'a>(&self, file: &'a PaymentFile) -> PaymentCheck<'a> {
+        let CallOptions { is_repeat, earliest_payment_ms, .. } = *self.options;
+        PaymentCheck::new(file, &|_| true, Waivers { is_repeat, earliest_payment_ms })
+    }
+
+    /// `None` if the view must be updated first.
+    fn check_view(&self, check: &PaymentCheck, file: &PaymentFile) -> Result<Option<CallGuard>> {
+        let (&Self { index, call, options, .. }, checked) = (self, check.time);
+        let (identity, payments) = (Identity::Key(&options.key), Vec::from_iter(&file.payments));
+        let view = check.read_view(index, || {
+            let verdict = check.check_payments(index, identity, &payments)?;
+            Ok(verdict.zip(Some((self.list_unreported_calls()?, index.find_gap()?))))
+        })?;
+        let Some((verdict, (unreported, gap))) = view.flatten() else { return Ok(None) };
         if !options.is_repeat {
-            let file = convert_to_file(call, &options.key);
-            self.check_equal_call(file.as_ref())?;
-            if let Some(file) = file {
-                self.check_transfers(&file, checked).await?;
+            self.check_equal_calls(unreported, file)?;
+            let attempt = index.find_attempt(self.compute_call_key())?;
+            if let Some(attempt) = attempt.filter(|it| it.height < gap.unwrap_or_default().height) {
+                return Err(Doubt::from_pruned_attempt(index, attempt).into());
             }
         }
+        match verdict {
+            Verdict::UsedName(name_use) => Err(Doubt::from_name_use(index, &name_use)),
+            Verdict::Compared(matches) | Verdict::Uncovered(_, matches) if !matches.is_empty() => {
+                Err(Doubt::from_matching_call(index, &matches)?)
+            }
+            Verdict::Uncovered(gap, _) => Err(Doubt::from_unchecked_call(index, gap)),
+            Verdict::Compared(_) => Ok(()),
+        }?;
+        let generated_key = parse_generated_key(&options.key);
         if generated_key.is_some() {
             index.add_attempt(self.compute_call_key(), checked)?;
         }
         let checked_height = (!options.is_repeat).then_some(checked.height);
         let attachment = Attachment::Command { checked_height, generated_key };
-        Ok(create_call_guard(call, &attachment, checked.height, self.turn.get_reservation()))
+        Ok(Some(create_call_guard(call, &attachment, checked.height, self.turn.get_reservation())))
     }
 
-    /// `file` is `None` for a call that opens an account. All of those are equal, so only this host's count.
-    fn check_equal_call(&self, file: Option<&PaymentFile>) -> Result<()> {
-        let (index, key) = (self.index, self.compute_call_key());
-        let (attempt, is_keyless) =
-            (index.find_attempt(key)?, parse_generated_key(&self.options.key).is_some());
-        if let Some((last, last_key)) = index.find_call(key)?
-            && !index.is_reported(&last.request_id.0)?
-            && (is_keyless && file.is_some()
-                || attempt.is_some_and(|time| time.height < last.time.height))
-        {
-            let mut doubt = Doubt::from_unreported_call(&last, self.call, last_key);
-            if self.options.refuses_once && is_keyless && !file.is_some_and(has_reference) {
-                index.mark_call_reported(key, Some(&last))?;
-                doubt.details.push("with --cluster, the next equal command pays".to_owned());
-            }
-            return Err(doubt.into());
+    /// Fails if there are any `unreported` calls.
+    fn check_equal_calls(&self, unreported: Vec<EqualCall>, file: &PaymentFile) -> Result<()> {
+        let Some(EqualCall { saved, generated_key, has_chosen_key }) = unreported.first() else {
+            return Ok(());
+        };
+        let mut doubt = Doubt::from_unreported_call(self.index, saved, self.call, *generated_key);
+        if *has_chosen_key {
+            let flags = "--key=ITS-KEY".to_owned();
+            doubt.choices.insert(0, Choice { meaning: Meaning::PaidKeyedCall, flags });
         }
-        let gap = index.find_gap()?.unwrap_or_default();
-        match attempt.filter(|time| time.height < gap.height) {
-            Some(attempt) => Err(Doubt::from_pruned_attempt(attempt).into()),
-            None => Ok(()),
+        if self.options.refuses_once && self.is_keyless() && !has_reference(file) {
+            let seen = Vec::from_iter(unreported.into_iter().map(|call| call.saved));
+            self.index.mark_calls_reported(Some(self.compute_call_key()), &seen)?;
+            doubt.details.push("with --cluster, the next equal command pays".to_owned());
         }
+        Err(doubt.into())
     }
 
-    async fn check_transfers(&self, file: &PaymentFile, checked: LedgerTime) -> Result<()> {
-        let (index, mut programs) = (self.index, ProgramPayments::new(file, &|_| true));
-        // A call without a reference matches only a row.
-        if has_reference(file) {
-            programs.read_new_payments(self.ledger, index, checked.height).await?;
-        }
-        let matches = programs.find_matches(index, false, checked)?;
-        if !matches.is_empty() {
-            return Err(Doubt::from_matching_call(index, &matches)?.into());
-        }
-        match programs.find_gap(index)?.filter(|_| has_reference(file)) {
-            Some(gap) if gap.timestamp_ms >= self.options.earliest_payment_ms => {
-                Err(Doubt::from_unchecked_call(gap).into())
+    /// The equal calls of which this one may be a retry, newest first. Two chosen keys are two payments, so a
+    /// call with one can only retry an attempt without a key that this host has made.
+    fn list_unreported_calls(&self) -> Result<Vec<EqualCall>> {
+        let (attempt, mut calls) = (self.index.find_attempt(self.compute_call_key())?, Vec::new());
+        for call in self.list_equal_calls()? {
+            let follows_attempt = attempt.is_some_and(|time| time.height < call.saved.time.height);
+            if (self.is_keyless() || follows_attempt && !call.has_chosen_key)
+                && !self.index.is_reported(&call.saved.request_id.0)?
+            {
+                calls.push(call);
             }
-            _ => Ok(()),
         }
+        Ok(calls)
+    }
+
+    /// The last applied equal call without a chosen key, preceded by a later one that has a chosen key.
+    fn list_equal_calls(&self) -> Result<Vec<EqualCall>> {
+        let find_call = |key, has_chosen_key| -> Result<_> {
+            let call = self.index.find_call(key)?;
+            Ok(call.map(|(saved, generated_key)| EqualCall {
+                saved,
+                generated_key,
+                has_chosen_key,
+            }))
+        };
+        let keyless = find_call(self.compute_call_key(), false)?;
+        let keyed = find_call(compute_keyed_call_key(self.call.compute_content_digest()), true)?;
+        let get_position = |call: &EqualCall| (call.saved.time.height, call.saved.first_index);
+        let keyed = keyed.filter(|it| Some(get_position(it)) > keyless.as_ref().map(get_position));
+        Ok(keyed.into_iter().chain(keyless).collect())
+    }
+
+    fn is_keyless(&self) -> bool {
+        parse_generated_key(&self.options.key).is_some()
     }
 
     fn compute_call_key(&self) -> KeyDigest {
@@ -248,7 +311,7 @@ pub(crate) fn convert_to_file(call: &Call, key: &IdempotencyKey) -> Option<Payme
 }
 
 /// `None` for a key that the caller chose.
-fn parse_generated_key(key: &IdempotencyKey) -> Option<[u8; 16]> {
+pub(crate) fn parse_generated_key(key: &IdempotencyKey) -> Option<[u8; 16]> {
     let bytes = Uuid::try_parse(key.get_canonical_text()).ok()?.into_bytes();
     (add_key_checksum(bytes) == bytes).then_some(bytes)
 }

@@ -12,7 +12,7 @@ use silverbrook_client::{
 use silverbrook_types::limits::MAX_PAGE_ENTRIES;
 use silverbrook_types::{
     AccountId, Call, Epoch, FeedTransfer, Height, KeyedRequest, Lane, LaneLink, LaneStart,
-    MemberIndex, Outcome, RequestId, RequestKey, SignedRequest, Transfer,
+    LedgerClock, MemberIndex, Outcome, RequestId, RequestKey, SignedRequest, Transfer,
 };
 
 use crate::{AccountRead, Ledger, LedgerTime, Page};
@@ -98,8 +98,14 @@ impl Ledger for ClientLedger {
         self.client.compute_expiry_ms(lifetime)
     }
 
-    fn convert_unix_ms(&self, unix_ms: u64) -> u64 {
-        self.client.epochs().get_clock().to_timestamp_ms(unix_ms)
+    fn get_clock(&self) -> LedgerClock {
+        self.client.epochs().get_clock().clone()
+    }
+
+    async fn confirm_height(&self) -> Result<(), ClientError> {
+        self.signer.confirm_height(self.timeout).await.map(|confirmed| {
+            self.client.raise_verified_height(confirmed.get_height());
+        })
     }
 
     fn get_epoch(&self) -> EpochId {

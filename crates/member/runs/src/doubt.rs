@@ -1,19 +1,24 @@
 //! The refusal of a command that may be a retry or a new payment, with the flags for each meaning.
 
+use std::collections::HashSet;
 use std::fmt;
 
 use itertools::Itertools;
-use silverbrook_types::{Call, Operation, Reference};
+use silverbrook_types::{Call, Operation, Outcome, Reference};
 
+use crate::check::NameUse;
 use crate::error::Result;
-use crate::matching::{Match, Rule};
-use crate::plan::SavedGroup;
+use crate::matching::{Class, Match, Rule};
+use crate::payment::Payment;
+use crate::plan::{SavedGroup, compute_group_contents};
 use crate::record::{SavedTransfer, Source};
 use crate::{Index, Intent, LedgerTime, PaymentFile, RunName, RunSummary, SavedCall};
 
 /// In the flags of a [`Choice`], this stands for a name that the user has not used before.
 pub const NEW_NAME: &str = "NEW-NAME";
 const PRUNING_FLAG: &str = "--ignore-pruned-keys";
+const CHANGED_ID_ADVICE: &str = "a paid row is in this file under another id, as after a file was truncated in its \
+    last id. A new name would pay it again: first delete the paid rows from the file";
 pub(crate) const MAX_LISTED_ROWS: usize = 20;
 const MAX_LISTED_RUNS: usize = 5;
 
@@ -53,6 +58,8 @@ pub enum Meaning {
     /// The same, for a file whose paid rows have changed.
     ChangedRun,
     PaidCall,
+    /// The same, for a call whose key the user chose.
+    PaidKeyedCall,
     NewCall,
 }
 
@@ -66,13 +73,22 @@ pub(crate) struct DoubtBuilder<'a> {
 
 impl Doubt {
     /// An equal command was applied as `earlier`, under the generated `key`, and may have been interrupted.
-    pub fn from_unreported_call(earlier: &SavedCall, call: &Call, key: Option<[u8; 16]>) -> Self {
+    pub fn from_unreported_call(
+        index: &Index,
+        earlier: &SavedCall,
+        call: &Call,
+        key: Option<[u8; 16]>,
+    ) -> Self {
         let transfers = call.operations.iter().filter_map(Operation::get_debit);
         let amount: u128 = transfers.map(|transfer| u128::from(transfer.amount.0)).sum();
+        let effect = match earlier.outcomes[..] {
+            [Outcome::Opened(account)] => format!("and opened account {account}"),
+            _ => format!("with an amount of {amount}"),
+        };
         let cause = format!(
-            "an equal command was applied on {} at height {}, with an amount of {amount}. It was \
-             interrupted, or ran on another host. If this is a retry of it, it is paid",
-            format_time(earlier.time.timestamp_ms),
+            "an equal command was applied on {} at height {}, {effect}. It was interrupted, or ran on \
+             another host. If this is a retry of it, it is paid",
+            format_timestamp(index, earlier.time.timestamp_ms),
             earlier.time.height
         );
         let mut doubt = Self::new(cause);
@@ -83,11 +99,11 @@ impl Doubt {
         doubt
     }
 
-    pub(crate) fn from_pruned_attempt(attempt: LedgerTime) -> Self {
+    pub(crate) fn from_pruned_attempt(index: &Index, attempt: LedgerTime) -> Self {
         let cause = format!(
             "an equal command was interrupted after {}, and the validators have pruned that \
              history. Check in an archive whether it was applied",
-            format_time(attempt.timestamp_ms)
+            format_timestamp(index, attempt.timestamp_ms)
         );
         let mut doubt = Self::new(cause);
         doubt.add_new_name_choice(Meaning::NewCall);
@@ -101,18 +117,37 @@ impl Doubt {
         Ok(doubt)
     }
 
-    pub(crate) fn from_unchecked_call(gap: LedgerTime) -> Self {
-        let mut doubt = Self::from_gap(gap);
+    pub(crate) fn from_name_use(index: &Index, name_use: &NameUse) -> Self {
+        Self::new(match name_use {
+            NameUse::Call(saved) => format!(
+                "this name is the key of a command or a gateway's file, which was paid on {} at height {}. \
+                 Repeat that call to get its result, or give a new payment a new name",
+                format_timestamp(index, saved.time.timestamp_ms),
+                saved.time.height
+            ),
+            NameUse::Run(run) => format!(
+                "this key names a run: {}. Repeat that `submit` to get its result, or give a new payment \
+                 a new key",
+                describe_run(index, run)
+            ),
+            NameUse::Release1Run => "release 1 began this run, and only its journal shows which rows it \
+                paid. Repeat the command on the host that has the journal, or give a copy as --journal"
+                .to_owned(),
+        })
+    }
+
+    pub(crate) fn from_unchecked_call(index: &Index, gap: LedgerTime) -> Self {
+        let mut doubt = Self::from_gap(index, gap);
         doubt.add_choice(Meaning::UnprunedCall, PRUNING_FLAG.to_owned());
         doubt
     }
 
-    fn from_gap(gap: LedgerTime) -> Self {
+    fn from_gap(index: &Index, gap: LedgerTime) -> Self {
         Self::new(format!(
             "the validators pruned this member's payments up to {} before this host read them, so \
              this may repeat one. Start the member's own validator, which keeps them for good, \
              or refill it with `history refill`, and repeat this command",
-            format_time(gap.timestamp_ms)
+            format_timestamp(index, gap.timestamp_ms)
         ))
     }
 
@@ -126,6 +161,10 @@ impl Doubt {
 
     fn add_new_name_choice(&mut self, meaning: Meaning) {
         self.add_choice(meaning, format!("--key={NEW_NAME} --repeat"));
+    }
+
+    fn add_pruned_choice(&mut self, meaning: Meaning) {
+        self.add_choice(meaning, format!("--key={NEW_NAME} --repeat {PRUNING_FLAG}"));
     }
 
     /// Never adds `--repeat`, which would hide a payment that was made since the run began.
@@ -159,7 +198,7 @@ impl Doubt {
         let runs =
             ids.rev().take(MAX_LISTED_RUNS).map(|(id, _)| index.read_run(id).map(|it| it.summary));
         let runs: Vec<_> = runs.try_collect()?;
-        self.details.extend(runs.iter().map(describe_run));
+        self.details.extend(runs.iter().map(|run| describe_run(index, run)));
         Ok(runs)
     }
 
@@ -180,19 +219,19 @@ impl DoubtBuilder<'_> {
     pub fn describe_pruned_run(&self) -> Doubt {
         let mut doubt = Doubt::new(format!(
             "{}. The validators pruned those rows before this host read them",
-            describe_run(self.run)
+            describe_run(self.index, self.run)
         ));
-        doubt.add_new_name_choice(Meaning::PrunedRemainder);
-        doubt.add_new_name_choice(Meaning::NewRun);
+        doubt.add_pruned_choice(Meaning::PrunedRemainder);
+        doubt.add_pruned_choice(Meaning::NewRun);
         doubt
     }
 
     pub fn describe_gap(&self, gap: LedgerTime) -> Doubt {
-        let mut doubt = Doubt::from_gap(gap);
+        let mut doubt = Doubt::from_gap(self.index, gap);
         let Intent { name, is_repeat, skips_paid, .. } = self.intent;
         let flags = format_flags(name.as_ref(), *is_repeat, *skips_paid) + " " + PRUNING_FLAG;
         doubt.add_choice(Meaning::UnprunedRows, flags.trim_start().to_owned());
-        doubt.add_new_name_choice(Meaning::PrunedRemainder);
+        doubt.add_pruned_choice(Meaning::PrunedRemainder);
         doubt
     }
 
@@ -207,7 +246,7 @@ impl DoubtBuilder<'_> {
             {
                 let mut doubt = Doubt::new(format!(
                     "{}. It was a --repeat of these rows that did not finish, or ran on another host",
-                    describe_run(&run)
+                    describe_run(self.index, &run)
                 ));
                 doubt.add_run_choice(Meaning::Retry(run.name.clone()), &run);
                 doubt.add_new_name_choice(Meaning::NewRun);
@@ -217,11 +256,23 @@ impl DoubtBuilder<'_> {
         Ok(())
     }
 
-    pub fn describe_missing_rows(&self, missing: &[SavedGroup]) -> Result<Doubt> {
+    pub fn describe_missing_rows(
+        &self,
+        missing: &[SavedGroup],
+        unpaid: &[&Payment],
+    ) -> Result<Doubt> {
+        // Two strict ids are two payments, so --skip-paid would pay such a row again.
+        let is_strict =
+            |payment: &&&Payment| payment.iterate_row_ids().any(|id| id.recorded.is_strict);
+        let contents: HashSet<_> = unpaid.iter().filter(is_strict).map(|it| it.contents).collect();
+        let has_changed_id = missing.iter().any(|group| {
+            group.iter().any(|saved| saved.get_class() == Class::StrictRow)
+                && contents.contains(&compute_group_contents(group))
+        });
         let missing = missing.iter().copied().flatten().collect_vec();
         let mut doubt = Doubt::new(format!(
             "{}. {} of them are changed or missing in this file",
-            describe_run(self.run),
+            describe_run(self.index, self.run),
             missing.len()
         ));
         let lines = missing.iter().map(|saved| describe_transfer(self.index, saved));
@@ -229,7 +280,11 @@ impl DoubtBuilder<'_> {
         if self.file.origin.is_some() {
             doubt.add_run_choice(Meaning::StaleRejectedRows, self.run);
         } else {
-            doubt.add_choice(Meaning::ChangedRun, format!("--key={NEW_NAME} --skip-paid"));
+            if has_changed_id {
+                doubt.details.push(CHANGED_ID_ADVICE.to_owned());
+            } else {
+                doubt.add_choice(Meaning::ChangedRun, format!("--key={NEW_NAME} --skip-paid"));
+            }
             doubt.add_new_name_choice(Meaning::NewRun);
         }
         Ok(doubt)
@@ -291,6 +346,7 @@ impl fmt::Display for Meaning {
             Self::NewRun => "To pay all rows as a new run, give",
             Self::NewRows => "If they are new payments, give",
             Self::PaidCall => "If this is a retry of it, give",
+            Self::PaidKeyedCall => "If this is a retry of it, give the key that it was given",
             Self::NewCall => "If this is a new one, give",
         })
     }
@@ -309,14 +365,18 @@ pub fn format_key_flag(key: &str) -> String {
 }
 
 /// RFC 3339, in UTC.
-pub fn format_time(timestamp_ms: u64) -> String {
-    let time = jiff::Timestamp::from_millisecond(timestamp_ms as i64).unwrap_or_default();
+pub fn format_time(unix_ms: u64) -> String {
+    let time = jiff::Timestamp::from_millisecond(unix_ms as i64).unwrap_or_default();
     format!("{time:.3}")
 }
 
-fn describe_run(run: &RunSummary) -> String {
+fn format_timestamp(index: &Index, timestamp_ms: u64) -> String {
+    format_time(index.convert_timestamp_ms(timestamp_ms))
+}
+
+fn describe_run(index: &Index, run: &RunSummary) -> String {
     let RunSummary { name, row_count, amount, last_timestamp_ms, .. } = run;
-    let time = format_time(*last_timestamp_ms);
+    let time = format_timestamp(index, *last_timestamp_ms);
     format!("the run {name} paid {row_count} rows with a total of {amount}, the last on {time}")
 }
 
@@ -328,13 +388,14 @@ pub(crate) fn describe_transfer(index: &Index, saved: &SavedTransfer) -> Result<
         Source::Release1 => "release 1".to_owned(),
         Source::Program => "`transfer`, a gateway or another program".to_owned(),
         Source::KeyedCommand => "`transfer --key`".to_owned(),
+        Source::Debit => "another member's debit under a grant".to_owned(),
         Source::GatewayFile => "a gateway's file".to_owned(),
     };
     let reference = match saved.get_reference() {
         Reference::Number(0) => String::new(),
         reference => format!(" for {:?}", reference.to_string()),
     };
-    let (transfer, time) = (saved.transfer, format_time(saved.time.timestamp_ms));
+    let (transfer, time) = (saved.transfer, format_timestamp(index, saved.time.timestamp_ms));
     Ok(format!(
         "{} from account {} to account {}{reference}, paid on {time} by {source}",
         transfer.amount, transfer.from, transfer.to

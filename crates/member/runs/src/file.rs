@@ -20,14 +20,15 @@ const SCHEMA: Schema = Schema {
     generated: &["offset_ms", "source_line", "reason", "source_run"],
 };
 
-/// Has at least one row, and no two payments with one id.
+/// Has no two payments with one id. It has at least one row, unless it stands for a call without transfers.
+#[derive(Default)]
 pub struct PaymentFile {
     pub(crate) rows: Vec<PaymentRow>,
     pub(crate) payments: Vec<Payment>,
     /// Set for a file of rejected rows.
     pub(crate) origin: Option<Origin>,
     /// Whether every row's `reason` is that `--skip-paid` has held it.
-    is_held: bool,
+    pub(crate) is_held: bool,
     /// Set if the rows are the transfers of one command.
     pub(crate) call_class: Option<Class>,
 }
@@ -169,7 +170,7 @@ impl PaymentFile {
                 let key =
                     (payment.get_row_id(row_index).map(|id| id.recorded.fingerprint)).or(payment
                         .id
-                        .map(|id| Fingerprint::from_digest(id.key))
+                        .map(|id| Fingerprint::compute("generated row id", &id.key))
                         .filter(|_| !payment.has_row_ids()));
                 // The rows of one linked group may share an id.
                 if let Some((id, key)) = row.id.as_ref().zip(key)
@@ -186,12 +187,13 @@ impl PaymentFile {
         Ok(Self { rows, payments, origin, is_held: false, call_class: None })
     }
 
-    /// A digest of the contents of all payments, in any order. `None` for a file of rejected rows, which is only a
-    /// part of its run.
-    pub(crate) fn compute_digest(&self) -> Option<KeyDigest> {
+    /// A digest of the contents of all payments, in any order. A file of rejected rows is only a part of its
+    /// run, so it has no whole file's digest.
+    pub(crate) fn compute_digest(&self) -> KeyDigest {
         let mut contents = Vec::from_iter(self.payments.iter().map(|payment| payment.contents));
         contents.sort_unstable();
-        self.origin.is_none().then(|| KeyDigest::compute("file contents", &contents))
+        let domain = if self.origin.is_none() { "file contents" } else { "rejected contents" };
+        KeyDigest::compute(domain, &contents)
     }
 
     pub(crate) fn get_rows(&self, payment: &Payment) -> &[PaymentRow] {
@@ -216,7 +218,7 @@ impl PaymentRow {
         let Transfer { from, to, amount, linked, .. } = self.transfer;
         let reference = match &self.reference {
             Reference::Number(0) => String::new(),
-            reference => format_cell(&reference.to_string()),
+            reference => format_reference(reference),
         };
         (from.0, to.0, amount.0, reference, linked)
     }
@@ -307,6 +309,17 @@ fn parse_origin(row: &Row) -> Result<Option<Origin>, String> {
         Some(Origin { run: Some(name.parse().ok()?), height, checked_height })
     });
     origin.map(Some).ok_or(format!("`source_run` is {text:?}, expected NAME@HEIGHT/HEIGHT"))
+}
+
+/// A cell that [`parse_reference`] reads as `reference`. That takes a text formula if it resembles a number or has
+/// spaces around it, unless a spreadsheet could split another formula off it.
+fn format_reference(reference: &Reference) -> String {
+    let text = reference.to_string();
+    let cell = format_cell(&text);
+    match cell != text || parse_reference(cell.trim()).as_ref() == Ok(reference) {
+        true => cell,
+        false => format!("=\"{}\"", text.replace('"', "\"\"")),
+    }
 }
 
 /// Keeps the text, unless it is what a spreadsheet makes of a number.

@@ -2,6 +2,7 @@
 //! and amount.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use silverbrook_api::normalize_reference;
 use silverbrook_types::{KeyDigest, Reference, Transfer};
 
 /// The lowest two bits are zero.
@@ -19,10 +20,15 @@ impl Fingerprint {
         Self::from_digest(KeyDigest::compute(domain, value))
     }
 
-    /// `None` without a reference.
+    /// `None` without a reference. It is equal for a reference and what a payments file makes of it.
     pub fn from_reference(transfer: &Transfer, reference: &Reference) -> Option<Self> {
-        (*reference != Reference::default())
-            .then(|| Self::compute("payee and reference", &(transfer.to, reference.to_string())))
+        (*reference != Reference::default()).then(|| {
+            Self::from_reference_text(transfer, &normalize_reference(&reference.to_string()))
+        })
+    }
+
+    pub fn from_reference_text(transfer: &Transfer, text: &str) -> Self {
+        Self::compute("payee and reference", &(transfer.to, text))
     }
 
     pub fn from_amount(transfer: &Transfer) -> Self {

@@ -10,7 +10,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use itertools::Itertools;
-use silverbrook_submitter::CallGuard;
+use silverbrook_submitter::{Annotation, CallGuard};
 use silverbrook_types::{Call, Height, KeyDigest, KeyedCall, KeyedRequest, Reference, encode};
 
 use crate::PaymentFile;
@@ -46,6 +46,8 @@ pub(crate) struct Version4Check {
 /// A call of the lane `keys` that has an attachment.
 pub(crate) struct CheckedCall {
     pub call: KeyedCall,
+    /// The digest of the canonical form of its key, if that is another.
+    pub alias: Option<KeyDigest>,
     pub source: Source,
     pub attachment: Attachment,
 }
@@ -63,7 +65,9 @@ impl CheckedCall {
                 _ if CallGuard::has_stripes(&group[1..]) => Source::GatewayFile,
                 _ => Source::KeyedCommand,
             };
-            Some(Self { call: group[0].clone(), source, attachment })
+            let alias = group.iter().find(|call| call.annotation == encode(&Annotation::Alias));
+            let alias = alias.map(|call| call.key);
+            Some(Self { call: group[0].clone(), alias, source, attachment })
         })
     }
 }
@@ -80,6 +84,10 @@ impl Attachment {
             Self::File(ids) => Some((None, IdKind::Exact((*ids.get(offset)?)?))),
             Self::Command { .. } => None,
         }
+    }
+
+    pub fn get_generated_key(&self) -> Option<[u8; 16]> {
+        if let Self::Command { generated_key, .. } = *self { generated_key } else { None }
     }
 
     pub fn get_checked_height(&self) -> Option<Height> {
@@ -130,8 +138,10 @@ pub(crate) fn create_call_guard(
     let stripes = call.operations.iter().enumerate().map(|(index, operation)| {
         let reference: Reference = call.get_reference(index).unwrap_or_default();
         let Fingerprint(bits) = operation.get_debit().map_or(Fingerprint(0), |transfer| {
-            Fingerprint::from_reference(transfer, &reference)
-                .unwrap_or_else(|| Fingerprint::from_amount(transfer))
+            match reference == Reference::default() {
+                true => Fingerprint::from_amount(transfer),
+                false => Fingerprint::from_reference_text(transfer, &reference.to_string()),
+            }
         });
         (bits >> 48) as u16 % CallGuard::STRIPE_COUNT
     });

@@ -9,26 +9,18 @@ use crate::payment::Payment;
 use crate::plan::{Plan, SavedGroup, compute_group_contents};
 use crate::record::SavedTransfer;
 
-/// The run's paid groups that the file does not hold unchanged.
-#[derive(Default)]
-pub(crate) struct Unmatched<'a> {
-    /// The file must hold these.
-    pub missing: Vec<SavedGroup<'a>>,
-    /// These were paid before the file of rejected rows was written.
-    pub earlier: Vec<SavedGroup<'a>>,
-}
-
 impl Plan {
-    /// Records each row that has the identity and the contents of one of `paid`.
+    /// Records each row that has the identity and the contents of one of `paid`. Returns the groups that the
+    /// file must hold unchanged, but does not.
     pub fn match_identities<'a>(
         &mut self,
         file: &PaymentFile,
         paid: &[SavedGroup<'a>],
         rejected: &[SavedGroup],
-    ) -> Unmatched<'a> {
-        let mut result = Unmatched::default();
+    ) -> Vec<SavedGroup<'a>> {
+        let mut missing = Vec::new();
         if paid.is_empty() {
-            return result;
+            return missing;
         }
         let by_id: HashMap<_, _> = (file.payments.iter())
             .flat_map(|payment| payment.iterate_id_keys().map(move |key| (key, payment)))
@@ -43,19 +35,17 @@ impl Plan {
                 {
                     self.set_records(file, payment, group);
                 }
-                (Some(_), _) => result.missing.push(group),
+                (Some(_), _) => missing.push(group),
                 // The rows that were paid before the file was written are not in it, even if equal.
-                (None, Some(origin)) if group[0].time.height <= origin.height => {
-                    result.earlier.push(group);
-                }
+                (None, Some(origin)) if group[0].time.height <= origin.height => {}
                 (None, _) => unmatched.push(group),
             }
         }
         if !unmatched.is_empty() {
             self.match_contents(file, &mut unmatched, paid, rejected);
         }
-        result.missing.extend(unmatched);
-        result
+        missing.extend(unmatched);
+        missing
     }
 
     /// Removes each of `unmatched` that has no id, and the contents of an unpaid payment. That may have an id,

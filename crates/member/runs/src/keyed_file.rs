@@ -1,45 +1,114 @@
 //! Checks a file that is paid as one keyed call, as by a gateway.
 
-use silverbrook_submitter::CallGuard;
+use silverbrook_submitter::{CallGuard, IdempotencyKey};
 use silverbrook_types::{Height, Transfer};
 
+use crate::check::{Identity, NameUse, PaymentCheck, Verdict};
 use crate::error::Result;
 use crate::guard::create_file_guard;
-use crate::programs::ProgramPayments;
-use crate::{Index, Ledger, LedgerTime, PaymentFile, Turn};
+use crate::matching::iterate_queries;
+use crate::record::{Source, compute_position};
+use crate::{Index, Ledger, PaymentFile, SavedCall, Turn, Waivers};
 
 pub struct FileCheck {
-    /// The line number of each row that matches a payment, in file order, with that one's height.
-    pub matches: Vec<(usize, Height)>,
-    /// The end of the pruned history with which the rows could not be compared.
-    pub gap: Option<LedgerTime>,
-    /// The call must carry this.
-    pub guard: CallGuard,
+    /// The guard that the call must carry.
+    pub verdict: Result<CallGuard, FileRefusal>,
     /// For the next check.
     pub turn: Turn,
 }
 
-/// Compares `file`, whose idempotency key is unused, with the payments that `is_visible` accepts.
+#[derive(Debug, PartialEq, Eq)]
+pub enum FileRefusal {
+    /// The line number of each row that matches a payment, in file order, with that one's height.
+    Matches(Vec<(usize, Height)>),
+    /// The key names a run of `submit`, which has paid this many rows.
+    UsedName { row_count: u64 },
+    /// The history through this Unix time is missing.
+    Uncovered { end_ms: u64 },
+}
+
+/// How the ids of a file compare with those that a saved call with its transfers has paid.
+#[derive(Debug, PartialEq, Eq)]
+pub enum SavedIds {
+    Equal,
+    Changed,
+    /// The call is in history that is missing.
+    Unknown,
+}
+
+/// Compares `file` with the payments that `is_visible` accepts. `key` is unused, through a height that the
+/// caller has confirmed and the client of `ledger` has verified.
 pub async fn check_keyed_file(
     ledger: &impl Ledger,
     index: &Index,
-    file: &PaymentFile,
+    (file, key): (&PaymentFile, &IdempotencyKey),
     is_visible: &dyn Fn(&Transfer) -> bool,
-    is_repeat: bool,
+    waivers: Waivers,
     mut turn: Turn,
 ) -> Result<FileCheck> {
-    let mut programs = ProgramPayments::new(file, is_visible);
-    let checked = turn.wait_for_lock(ledger, index).await?;
-    if !is_repeat {
-        programs.read_new_payments(ledger, index, checked.height).await?;
-    }
-    let matches = programs.find_matches(index, is_repeat, checked)?;
-    let lines =
-        matches.iter().map(|it| (file.rows[it.row_index].line_number, it.saved.time.height));
-    Ok(FileCheck {
-        matches: lines.collect(),
-        gap: programs.find_gap(index)?.filter(|_| !is_repeat),
-        guard: create_file_guard(file, checked.height, turn.get_reservation()),
-        turn,
-    })
+    let (mut check, payments) =
+        (PaymentCheck::new(file, is_visible, waivers), Vec::from_iter(&file.payments));
+    check.is_confirmed = true;
+    let verdict = loop {
+        check.update_view(ledger, index, &mut turn).await?;
+        if let Some(verdict) = check.check_payments(index, Identity::Key(key), &payments)? {
+            break verdict;
+        }
+    };
+    let verdict = match verdict {
+        Verdict::UsedName(name_use) => {
+            let row_count = if let NameUse::Run(run) = name_use { run.row_count } else { 0 };
+            Err(FileRefusal::UsedName { row_count })
+        }
+        Verdict::Compared(matches) | Verdict::Uncovered(_, matches) if !matches.is_empty() => {
+            let lines = matches
+                .iter()
+                .map(|it| (file.rows[it.row_index].line_number, it.saved.time.height));
+            Err(FileRefusal::Matches(lines.collect()))
+        }
+        Verdict::Uncovered(gap, _) => {
+            Err(FileRefusal::Uncovered { end_ms: index.convert_timestamp_ms(gap.timestamp_ms) })
+        }
+        Verdict::Compared(_) => {
+            Ok(create_file_guard(file, check.time.height, turn.get_reservation()))
+        }
+    };
+    Ok(FileCheck { verdict, turn })
+}
+
+/// For a call whose height the client of `ledger` has verified. Its content digest omits the ids. A call that
+/// was no gateway's file, or is from before format 4, recorded none, and so has no other.
+pub async fn compare_saved_ids(
+    ledger: &impl Ledger,
+    index: &Index,
+    file: &PaymentFile,
+    call: &SavedCall,
+) -> Result<SavedIds> {
+    let compare_ids = || {
+        let is_in_gap = index.is_in_gap(call.time.height)?;
+        for payment in file.payments.iter().filter(|payment| payment.has_row_ids()) {
+            let queries = iterate_queries(file, payment).filter(|it| it.0.rule.compares_ids());
+            let queries = Vec::from_iter(queries);
+            for queries in queries.chunk_by(|left, right| left.1 == right.1) {
+                let row_index = queries[0].1;
+                if !call.outcomes.get(row_index).is_some_and(|outcome| outcome.is_payment()) {
+                    continue;
+                }
+                let position =
+                    compute_position(call.time.height, call.first_index + row_index as u32);
+                match index.find_transfer(position)? {
+                    Some(saved) if saved.source == Source::GatewayFile => {
+                        let recorded = saved.list_fingerprints();
+                        if !queries.iter().any(|(query, _)| recorded.contains(&query.fingerprint)) {
+                            return Ok(SavedIds::Changed);
+                        }
+                    }
+                    None if is_in_gap => return Ok(SavedIds::Unknown),
+                    _ => {}
+                }
+            }
+        }
+        Ok(SavedIds::Equal)
+    };
+    Ok(index.read_latest(ledger, compare_ids).await?.1)
 }

@@ -7,8 +7,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use silverbrook_api::{PaymentMatches, PaymentSearch};
 use silverbrook_client::{ClientError, DEFAULT_EXPIRY, EpochId, UnpaidProof};
 use silverbrook_types::{
-    Account, AccountId, Call, FeedTransfer, Height, KeyedRequest, Lane, LaneLink, MemberIndex,
-    Operation, RequestId, SignedRequest,
+    Account, AccountId, Call, FeedTransfer, Height, KeyedRequest, Lane, LaneLink, LedgerClock,
+    MemberIndex, Operation, RequestId, SignedRequest,
 };
 use tokio::time::{Instant, sleep, timeout_at};
 
@@ -150,7 +150,14 @@ pub trait Ledger {
     fn compute_expiry_ms(&self, lifetime: Duration) -> u64;
 
     /// The Unix time `unix_ms` on the scale of header timestamps.
-    fn convert_unix_ms(&self, unix_ms: u64) -> u64;
+    fn convert_unix_ms(&self, unix_ms: u64) -> u64 {
+        self.get_clock().to_timestamp_ms(unix_ms)
+    }
+
+    fn get_clock(&self) -> LedgerClock;
+
+    /// Makes every later read include each result that anyone was given before this call. It needs a quorum.
+    async fn confirm_height(&self) -> Result<(), ClientError>;
 
     /// The latest epoch that this host knows.
     fn get_epoch(&self) -> EpochId;

@@ -2,7 +2,7 @@
 //!
 //! A run has a name and a row may have an id, and the ledger records both. [`pay_run`] matches a
 //! file against the rows that its run has paid, and sends the others. [`CallChecker`] and
-//! [`check_keyed_file`] check a payment that has an idempotency key.
+//! [`check_keyed_file`] check a payment that has an idempotency key. All three decide in the module `check`.
 //!
 //! Invariants:
 //! - Identity alone decides that a row is paid. No text is interpreted. Any other match with an earlier
@@ -11,6 +11,7 @@
 //! - Losing or restoring the local [`Index`] can add a doubt, but not a payment.
 
 mod call;
+mod check;
 mod client_ledger;
 mod concurrent;
 mod doubt;
@@ -40,13 +41,14 @@ mod spelling;
 mod turn;
 
 pub use call::{CallChecker, CallEnd, CallOptions, compute_call_key, generate_key};
+pub use check::Waivers;
 pub use client_ledger::ClientLedger;
 pub use concurrent::ConcurrentPayments;
 pub use doubt::{Choice, Doubt, Meaning, NEW_NAME, format_flags, format_key_flag, format_time};
 pub use error::RunError;
 pub use file::{ControlTotals, PaymentFile, PaymentRow, explain_rejection};
-pub use index::{Index, get_index_directory};
-pub use keyed_file::{FileCheck, check_keyed_file};
+pub use index::{Index, RunList, get_index_directory};
+pub use keyed_file::{FileCheck, FileRefusal, SavedIds, check_keyed_file, compare_saved_ids};
 pub use ledger::{AccountRead, Ledger, LedgerTime, Page};
 pub use name::RunName;
 pub use output::{

@@ -1,16 +1,18 @@
-//! Whether a new payment matches an earlier one. `submit`, `transfer` and the gateway all decide that here.
+//! Whether a new payment matches an earlier one.
 //!
 //! Two payments match if they have:
 //! 1. the same id, ignoring ASCII case;
 //! 2. the same payee and reference, unless both have strict ids or both have keys; or
 //! 3. the same payee and amount within 65 days, if one is a row, and one has neither a strict id nor a key.
+//!
+//! If one is a row, both references are compared as a payments file reads them.
 
 use std::collections::HashMap;
 use std::ops::ControlFlow;
 use std::rc::Rc;
 
 use itertools::Itertools;
-use silverbrook_types::{Height, Reference, Transfer};
+use silverbrook_types::{Height, LedgerClock, Reference, Transfer};
 
 use crate::error::Result;
 use crate::fingerprint::Fingerprint;
@@ -19,7 +21,7 @@ use crate::record::SavedTransfer;
 use crate::row_id::compute_key_fingerprint;
 use crate::{Index, PaymentFile, PaymentRow};
 
-pub(crate) const AMOUNT_WINDOW_MS: u64 = 65 * 86_400_000;
+const AMOUNT_WINDOW_MS: u64 = 65 * 86_400_000;
 
 /// What identifies a payment. The index stores these values.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -73,15 +75,19 @@ pub(crate) struct Matcher<'a> {
     pub is_included: &'a dyn Fn(&SavedTransfer) -> bool,
     /// Leaves only rule 1.
     pub is_repeat: bool,
-    /// The ledger's time.
-    pub timestamp_ms: u64,
+    /// Rule 3 disregards the payments with an earlier timestamp.
+    pub amount_start_ms: u64,
 }
 
 impl Class {
     pub const ALL: [Self; 4] = [Self::Row, Self::StrictRow, Self::Keyed, Self::Keyless];
 
+    pub fn is_row(self) -> bool {
+        matches!(self, Self::Row | Self::StrictRow)
+    }
+
     pub fn is_compared(self, other: Self, rule: Rule) -> bool {
-        let has_row = [self, other].iter().any(|it| matches!(it, Self::Row | Self::StrictRow));
+        let has_row = self.is_row() || other.is_row();
         let is_identified = |class| matches!(class, Self::StrictRow | Self::Keyed);
         match rule {
             Rule::Id | Rule::IdSpelling => true,
@@ -145,8 +151,7 @@ impl Matcher<'_> {
     ) -> Result<Option<Rc<SavedTransfer>>> {
         let is_in_range = |saved: &SavedTransfer| {
             (query.rule == Rule::Id || saved.time.height > query.after)
-                && (query.rule != Rule::Amount
-                    || saved.time.timestamp_ms + AMOUNT_WINDOW_MS >= self.timestamp_ms)
+                && (query.rule != Rule::Amount || saved.time.timestamp_ms >= self.amount_start_ms)
         };
         let is_match = |saved: &SavedTransfer| {
             (query.rule != Rule::Release1Reference || saved.is_from_release_1())
@@ -169,6 +174,12 @@ impl Matcher<'_> {
         }
         Ok(found.into_iter().max_by_key(|saved| saved.get_position()))
     }
+}
+
+/// The first timestamp within the 65 days of rule 3, at the timestamp `now_ms`. A time repair leaves timestamps
+/// ahead of Unix time.
+pub(crate) fn compute_amount_start_ms(clock: &LedgerClock, now_ms: u64) -> u64 {
+    clock.to_timestamp_ms(clock.to_unix_ms(now_ms).saturating_sub(AMOUNT_WINDOW_MS))
 }
 
 /// Each query of each row of `payment`, with the row's index.

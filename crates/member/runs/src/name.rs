@@ -5,12 +5,16 @@ use std::str::FromStr;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use silverbrook_submitter::{IdempotencyKey, KeyError};
-use silverbrook_types::KeyDigest;
+use silverbrook_types::{KeyDigest, RequestId};
 
 use crate::fingerprint::get_prefix;
 
 /// With 16 hexadecimal digits, this spells the id of a run that the user did not name.
 const GENERATED_PREFIX: &str = "run-";
+/// Set in the first byte of a key's digest unless that starts with a time.
+const OPAQUE_KEY_BIT: u8 = 0x80;
+/// A key has the same first bytes in every namespace.
+const NAMESPACE_PREFIX_BYTES: usize = 6;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub(crate) struct RunId(pub [u8; 8]);
@@ -23,6 +27,11 @@ pub struct RunName {
 }
 
 impl RunId {
+    /// Of the run whose journal of release 1 starts with the request `first_id`.
+    pub fn from_release_1_request(first_id: RequestId) -> Self {
+        Self::compute("version 1 run", &first_id)
+    }
+
     pub fn compute(domain: &str, value: &impl BorshSerialize) -> Self {
         Self(get_prefix(KeyDigest::compute(domain, value)))
     }
@@ -38,12 +47,44 @@ impl PartialEq for RunName {
 }
 
 impl RunName {
+    /// The name as the `--key` of another command.
+    pub(crate) fn to_key(&self) -> Option<IdempotencyKey> {
+        self.to_string().parse().ok()
+    }
+
     /// The id of this run if a run with another name has its first one. The first id of a UUIDv7 has
     /// only 16 bits besides its time. `None` for a generated name.
     pub(crate) fn compute_second_id(&self) -> Option<RunId> {
         let key: IdempotencyKey = self.text.as_ref()?.parse().ok()?;
         Some(RunId::compute("second run id", &key.compute_digest()))
     }
+}
+
+/// The digest under which the index finds a call by its key. It omits the bytes that a token's namespace
+/// changes. Those of a UUIDv7 stay, since the others are only its time, and no namespace has one.
+pub(crate) fn compute_name_key(key: KeyDigest) -> KeyDigest {
+    let is_timestamped = key.0[0] < OPAQUE_KEY_BIT;
+    let length = if is_timestamped { key.0.len() } else { NAMESPACE_PREFIX_BYTES };
+    KeyDigest::compute("call name", &&key.0[..length])
+}
+
+/// `key` as it is spelled, and in its canonical form if that differs.
+pub(crate) fn list_spellings(key: &IdempotencyKey) -> Vec<IdempotencyKey> {
+    let canonical = Some(key.get_canonical_text()).filter(|text| *text != key.as_str());
+    [key.clone()]
+        .into_iter()
+        .chain(canonical.and_then(|text| quote_key(text).parse().ok()))
+        .collect()
+}
+
+/// The runs that `key` names if it is given to `submit`.
+pub(crate) fn list_run_names(key: &IdempotencyKey) -> Vec<RunName> {
+    list_spellings(key).iter().filter_map(|key| quote_key(key.as_str()).parse().ok()).collect()
+}
+
+/// Only a quoted key may hold a space.
+fn quote_key(text: &str) -> String {
+    if text.contains(' ') { format!("{text:?}") } else { text.to_owned() }
 }
 
 impl From<RunId> for RunName {

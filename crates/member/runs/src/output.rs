@@ -3,7 +3,7 @@
 use std::io::Write;
 
 use silverbrook_api::write_rows;
-use silverbrook_types::{Outcome, format_cell};
+use silverbrook_types::{LedgerClock, Outcome, format_cell};
 
 use crate::{LedgerTime, PaymentFile, RowState, RunResult, explain_rejection, format_time};
 
@@ -38,6 +38,7 @@ impl PaymentFile {
     pub fn write_report(
         &self,
         payment_column: &str,
+        clock: &LedgerClock,
         reports: impl Iterator<Item = RowReport>,
         output: impl Write,
     ) -> csv::Result<()> {
@@ -47,7 +48,8 @@ impl PaymentFile {
             let reason =
                 reason.or((report.status == POSSIBLE_DUPLICATE).then(|| HELD_REASON.into()));
             let result = (report.status, reason, report.is_payment);
-            let time = report.position.map(|(time, _)| format_time(time.timestamp_ms));
+            let time =
+                report.position.map(|(time, _)| format_time(clock.to_unix_ms(time.timestamp_ms)));
             let position = report.position.map(|(time, index)| (time.height, index)).unzip();
             (row.line_number, row.format_cells(), result, time, position)
         });

@@ -2,8 +2,7 @@
 //!
 //! 1. A row is paid if its run has paid a row with its identity and contents.
 //! 2. The file holds every row that its run has paid. Otherwise it was edited, or is another run.
-//! 3. No unpaid row matches a payment outside the run, nor one within it unless the file is known to be unchanged.
-//! 4. No payment that could change these answers is unknown because of pruning.
+//! 3. The unpaid rows pass the [`PaymentCheck`], and match no row that the run has paid from another file.
 //!
 //! `--skip-paid` counts or holds the rows that break rule 3. `--repeat` leaves of that rule only equal ids.
 
@@ -13,15 +12,15 @@ use std::ops::ControlFlow;
 use itertools::Itertools;
 use silverbrook_types::{AccountId, Amount, Height, KeyDigest, Transfer};
 
+use crate::check::{Identity, PaymentCheck, Verdict};
 use crate::doubt::DoubtBuilder;
 use crate::error::Result;
 use crate::matching::{Class, Match, Matcher, Rule, TransferSet};
 use crate::payment::{Payment, compute_contents};
-use crate::programs::ProgramPayments;
 use crate::record::SavedTransfer;
 use crate::row_id::compute_key_fingerprint;
 use crate::run::RowRecord;
-use crate::{Index, LedgerTime, PaymentFile, RunError, RunName};
+use crate::{Doubt, Index, LedgerTime, PaymentFile, RunError, RunName};
 
 /// What the flags say about a file.
 #[derive(Clone, Debug, Default)]
@@ -49,15 +48,16 @@ pub(crate) struct Plan {
 /// The rows of one call.
 pub(crate) type SavedGroup<'a> = &'a [SavedTransfer];
 
-/// `start` is the ledger's time when the command started.
+/// Reads `index` within a snapshot of `check`, whose first view ended at `start`. `None` if the view must be
+/// updated first.
 pub(crate) fn plan_run(
     index: &Index,
-    programs: &ProgramPayments,
+    check: &PaymentCheck,
     file: &PaymentFile,
     run: &RunName,
     intent: &Intent,
     start: LedgerTime,
-) -> Result<Plan> {
+) -> Result<Option<Plan>> {
     let stored = index.read_run(run.id)?;
     let mut summary = stored.summary;
     summary.name = run.clone();
@@ -75,41 +75,39 @@ pub(crate) fn plan_run(
     let (paid, rejected): (Vec<_>, Vec<_>) =
         groups.partition(|group| group[0].outcome.is_payment());
     let mut plan = Plan { records: vec![None; file.rows.len()], ..Plan::default() };
-    let unmatched = plan.match_identities(file, &paid, &rejected);
-    if !unmatched.missing.is_empty() {
-        return Err(doubts.describe_missing_rows(&unmatched.missing)?.into());
+    let missing = plan.match_identities(file, &paid, &rejected);
+    let unpaid = plan.list_unpaid(file);
+    if !missing.is_empty() {
+        return Err(doubts.describe_missing_rows(&missing, &unpaid)?.into());
     }
 
-    let unpaid = plan.list_unpaid(file);
-    let matcher = Matcher {
-        file,
-        index: Some(index),
-        others: &programs.found,
-        is_included: &|saved| saved.get_run() != Some(run.id),
-        is_repeat: intent.is_repeat,
-        timestamp_ms: start.timestamp_ms,
+    let identity = Identity::Run { name: run, is_new: intent.name.is_none() };
+    let verdict = match unpaid.is_empty() {
+        true => Some(Verdict::Compared(Vec::new())),
+        false => check.check_payments(index, identity, &unpaid)?,
     };
-    let mut matches = matcher.find_matches(&unpaid)?;
-    let corrected = list_corrected(unpaid.clone(), &rejected);
-    let (corrected, earlier) = match file.origin {
-        Some(_) => (corrected, unmatched.earlier),
-        None if stored.file_digest == file.compute_digest() => Default::default(),
-        // Formats 2 to 4 recorded no digest, so nothing shows that the file of their run is unchanged.
-        None => (corrected, paid.clone()),
+    let mut matches = match verdict {
+        None => return Ok(None),
+        Some(Verdict::Compared(matches)) => matches,
+        Some(Verdict::UsedName(name_use)) => {
+            return Err(Doubt::from_name_use(index, &name_use).into());
+        }
+        Some(Verdict::Uncovered(gap, _)) => return Err(doubts.describe_gap(gap).into()),
     };
-    if !corrected.is_empty() {
-        let others = &TransferSet::new(earlier.into_iter().flatten());
-        let own_run = Matcher { index: None, others, is_included: &|_| true, ..matcher };
-        matches.extend(own_run.find_matches(&corrected)?);
+    let (matcher, digest) = (check.create_matcher(index, &|_| true), file.compute_digest());
+    // Equal rows of one file are separate payments. Formats 2 to 4 recorded no digest, so nothing shows that
+    // the file of their run is unchanged.
+    let file_start = match stored.file_digest == Some(digest) {
+        true => Height(0),
+        false => index.find_file_start(run.id, digest)?.unwrap_or(Height(u64::MAX)),
+    };
+    let earlier = &paid[..paid.partition_point(|group| group[0].time.height < file_start)];
+    if !earlier.is_empty() && !unpaid.is_empty() {
+        let others = &TransferSet::new(earlier.iter().copied().flatten());
+        let own_run = Matcher { index: None, others, ..matcher };
+        matches.extend(own_run.find_matches(&list_corrected(unpaid.clone(), &rejected))?);
         matches.sort_by_key(|found| (found.row_index, found.rule));
         matches.dedup_by_key(|found| found.row_index);
-    }
-    let gap =
-        if intent.is_repeat { index.find_uncovered_gap()? } else { programs.find_gap(index)? };
-    if let Some(gap) = gap.filter(|gap| gap.timestamp_ms >= intent.earliest_payment_ms)
-        && !unpaid.is_empty()
-    {
-        return Err(doubts.describe_gap(gap).into());
     }
     if intent.is_repeat && intent.name.is_none() {
         let is_included = &|saved: &SavedTransfer| saved.get_run().is_some_and(|id| id != run.id);
@@ -122,7 +120,7 @@ pub(crate) fn plan_run(
     plan.skip_matches(index, file, &unpaid, &matches)?;
     plan.assign_keys(file, run, &paid);
     plan.match_rejections(file, rejected);
-    Ok(plan)
+    Ok(Some(plan))
 }
 
 impl Plan {

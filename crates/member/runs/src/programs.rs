@@ -1,4 +1,4 @@
-//! The payments that programs have made without a check, as through `/v1/transfers`. There may be any
+//! The payments that programs have made without a check, as through `/v1/transfers` or a debit under a grant. There may be any
 //! number of them, so no host stores them. A check asks the member's validator for those that may match
 //! its file, or else reads the verified feed.
 
@@ -8,17 +8,17 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use itertools::Itertools;
-use silverbrook_api::{MAX_MATCHES_PER_QUERY, MAX_PAYMENT_QUERIES, PaymentQuery, PaymentSearch};
+use silverbrook_api::{
+    MAX_MATCHES_PER_QUERY, MAX_PAYMENT_QUERIES, PaymentQuery, PaymentSearch, normalize_reference,
+};
 use silverbrook_types::{Height, Lane, Reference, RequestId, Transfer};
 
 use crate::error::Result;
 use crate::fingerprint::Fingerprint;
 use crate::index::Progress;
-use crate::matching::{
-    AMOUNT_WINDOW_MS, Class, Match, Matcher, Rule, TransferSet, iterate_queries,
-};
+use crate::matching::{Class, Rule, TransferSet, compute_amount_start_ms, iterate_queries};
 use crate::record::{SavedTransfer, Source};
-use crate::{Index, Ledger, LedgerTime, PaymentFile};
+use crate::{Index, Ledger, LedgerTime, PaymentFile, PaymentRow};
 
 /// Of the payments with one fingerprint and class, the newest are kept.
 const MAX_KEPT_PAYMENTS: usize = MAX_MATCHES_PER_QUERY;
@@ -33,7 +33,9 @@ pub(crate) struct ProgramPayments<'a> {
     /// The ledger is read through this height.
     pub height: Height,
     /// The end of the history that could not be read.
-    gap: Option<LedgerTime>,
+    pub gap: Option<LedgerTime>,
+    /// An older payment matches no row by its amount.
+    pub amount_start_ms: u64,
 }
 
 /// The page of the lane `keys` that was read last.
@@ -46,7 +48,31 @@ struct KeyedRequests {
 impl<'a> ProgramPayments<'a> {
     pub fn new(file: &'a PaymentFile, is_visible: &'a dyn Fn(&Transfer) -> bool) -> Self {
         let (fingerprints, found) = Default::default();
-        Self { file, is_visible, fingerprints, found, height: Height(0), gap: None }
+        Self {
+            file,
+            is_visible,
+            fingerprints,
+            found,
+            height: Height(0),
+            gap: None,
+            amount_start_ms: 0,
+        }
+    }
+
+    /// The next read starts at genesis.
+    pub fn clear_payments(&mut self) {
+        (self.found, self.height, self.gap) = Default::default();
+    }
+
+    /// Whether `saved` is visible, and can match by its fingerprints. No file has read the references of two
+    /// commands, so those must be identical, unless release 1 has stored one as a number.
+    pub fn is_comparable(&self, saved: &SavedTransfer) -> bool {
+        let is_identical = |row: &PaymentRow| row.reference == saved.get_reference();
+        (self.is_visible)(&saved.transfer)
+            && (self.file.call_class.is_none()
+                || saved.get_class().is_row()
+                || saved.is_from_release_1()
+                || self.file.rows.iter().any(is_identical))
     }
 
     /// Whether a query of the file finds `saved`, whatever its age.
@@ -70,29 +96,6 @@ impl<'a> ProgramPayments<'a> {
         fingerprints.get(&fingerprint).is_some_and(|flags| flags[class as usize])
     }
 
-    /// Compares the whole file with the visible payments among these and those of `index`, at the time `checked`.
-    pub fn find_matches(
-        &self,
-        index: &Index,
-        is_repeat: bool,
-        checked: LedgerTime,
-    ) -> Result<Vec<Match>> {
-        let matcher = Matcher {
-            file: self.file,
-            index: Some(index),
-            others: &self.found,
-            is_included: &|saved| (self.is_visible)(&saved.transfer),
-            is_repeat,
-            timestamp_ms: checked.timestamp_ms,
-        };
-        index.read_snapshot(|| matcher.find_matches(&Vec::from_iter(&self.file.payments)))
-    }
-
-    /// The end of the pruned history that neither these payments nor `index` cover.
-    pub fn find_gap(&self, index: &Index) -> Result<Option<LedgerTime>> {
-        Ok(index.find_gap()?.into_iter().chain(self.gap).max_by_key(|gap| gap.height))
-    }
-
     /// Reads the heights through `end`, which `index` has. Returns whether it found a new match or a gap.
     pub async fn read_new_payments(
         &mut self,
@@ -109,7 +112,8 @@ impl<'a> ProgramPayments<'a> {
         // Only an amount finds the payments that a migrated index lacks.
         if self.height < migrated_height && self.is_compared_by_amount() {
             has_changed = self.search_heights(ledger, index, self.height, migrated_height).await?;
-            self.gap.take_if(|gap| gap.timestamp_ms + AMOUNT_WINDOW_MS < ledger.get_time_ms());
+            let start_ms = compute_amount_start_ms(&ledger.get_clock(), ledger.get_time_ms());
+            self.gap.take_if(|gap| gap.timestamp_ms < start_ms);
             self.height = migrated_height;
         }
         let after = self.height.max(program_height);
@@ -149,6 +153,32 @@ impl<'a> ProgramPayments<'a> {
         }
     }
 
+    /// Asks only for the classes of payments that a row is compared with, since the validator reads every hit.
+    fn list_queries(&self) -> Vec<PaymentQuery> {
+        let (file, since_ms) = (self.file, self.amount_start_ms);
+        let rows = file.payments.iter().flat_map(|payment| {
+            payment.rows.clone().map(|index| (&file.rows[index], file.get_class(payment, index)))
+        });
+        let queries = rows.flat_map(|(row, class)| {
+            let Transfer { to, amount, .. } = row.transfer;
+            let by_amount = if class.is_compared(Class::Keyed, Rule::Amount) {
+                Some(PaymentQuery::Amount { to, amount, since_ms })
+            } else {
+                class.is_row().then_some(PaymentQuery::KeylessAmount { to, amount, since_ms })
+            };
+            let text = (row.reference != Reference::default()).then(|| row.reference.to_string());
+            let by_reference = text.map(|reference| match class.is_row() {
+                true => PaymentQuery::NormalizedReference {
+                    to,
+                    reference: normalize_reference(&reference),
+                },
+                false => PaymentQuery::Reference { to, reference },
+            });
+            by_amount.into_iter().chain(by_reference)
+        });
+        queries.unique().collect()
+    }
+
     /// `None` if the member's validator gives no complete answer.
     async fn search_validator(
         &self,
@@ -157,15 +187,7 @@ impl<'a> ProgramPayments<'a> {
         after: Height,
         end: Height,
     ) -> Result<Option<Vec<SavedTransfer>>> {
-        let rows = &self.file.rows;
-        let credits = rows.iter().map(|row| (row.transfer.to, row.transfer.amount)).unique();
-        let by_amount =
-            credits.map(|(to, amount)| PaymentQuery::Amount { to, amount, since_ms: 0 });
-        let references = rows.iter().filter(|row| row.reference != Reference::default());
-        let by_reference = (references.map(|row| (row.transfer.to, &row.reference)).unique()).map(
-            |(to, reference)| PaymentQuery::Reference { to, reference: reference.to_string() },
-        );
-        let queries = by_amount.chain(by_reference).collect();
+        let queries = self.list_queries();
         let answer = ledger.find_payments(&PaymentSearch { after, min_height: end, queries }).await;
         let Some(answer) = answer.ok().filter(|it| it.gap.is_none_or(|gap| gap.0 <= after)) else {
             return Ok(None);
@@ -174,10 +196,14 @@ impl<'a> ProgramPayments<'a> {
         let (mut found, mut counts) = (Vec::new(), HashMap::<_, (usize, bool)>::new());
         for payment in answer.matches {
             let time = LedgerTime { height: payment.height, timestamp_ms: payment.timestamp_ms };
-            let source = if payment.has_key { Source::Program } else { Source::KeylessProgram };
+            let source = match payment.has_key {
+                _ if payment.transfer.request.member != ledger.member() => Source::Debit,
+                true => Source::Program,
+                false => Source::KeylessProgram,
+            };
             let saved = SavedTransfer::new(time, payment.transfer, source);
             let is_kept = time.height <= end
-                && (self.is_visible)(&saved.transfer)
+                && self.is_comparable(&saved)
                 && index.find_transfer(saved.get_position())?.is_none();
             for fingerprint in saved.list_fingerprints() {
                 let (count, has_kept) = counts.entry((fingerprint, saved.get_class())).or_default();
@@ -209,9 +235,14 @@ impl<'a> ProgramPayments<'a> {
                 let (time, mut run_request) = (LedgerTime::from(&link), None);
                 for entry in link.entries {
                     let (id, is_own) = (entry.request.id, entry.request.member == ledger.member());
+                    let is_debit = !is_own && entry.get_payer() == Some(ledger.member());
                     // Whatever matches it with a key does so without one.
                     let saved = SavedTransfer::new(time, entry, Source::KeylessProgram);
-                    if !is_own || run_request == Some(id) || !self.may_match(&saved) {
+                    if is_debit {
+                        has_changed |=
+                            self.insert_payment(SavedTransfer { source: Source::Debit, ..saved });
+                        continue;
+                    } else if !is_own || run_request == Some(id) || !self.may_match(&saved) {
                         continue;
                     } else if let Some(indexed) = index.find_transfer(saved.get_position())? {
                         run_request = indexed.get_run().and(Some(id));
@@ -231,7 +262,7 @@ impl<'a> ProgramPayments<'a> {
     /// Returns whether `saved` may match a row that no earlier payment does. Otherwise a program that repeats one
     /// amount would make a run plan again for as long as it pays.
     fn insert_payment(&mut self, saved: SavedTransfer) -> bool {
-        if !(self.is_visible)(&saved.transfer) {
+        if !self.is_comparable(&saved) {
             return false;
         }
         let checked_height = self.file.origin.as_ref().map(|origin| origin.checked_height);
@@ -239,10 +270,10 @@ impl<'a> ProgramPayments<'a> {
         for fingerprint in saved.list_fingerprints() {
             if self.is_searched(fingerprint, class) {
                 let list = self.found.0.entry((fingerprint, class)).or_default();
-                // A plan disregards the older ones. Half the window allows for the time at which it started.
+                // A plan disregards the older ones.
                 is_new_match |= list.last().is_none_or(|last| {
                     Some(last.time.height) <= checked_height
-                        || last.time.timestamp_ms + AMOUNT_WINDOW_MS / 2 < saved.time.timestamp_ms
+                        || last.time.timestamp_ms < self.amount_start_ms
                 });
                 list.drain(..list.len().saturating_sub(MAX_KEPT_PAYMENTS - 1));
                 list.push(saved.clone());

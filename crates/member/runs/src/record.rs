@@ -69,7 +69,7 @@ pub struct SavedCall {
     pub outcomes: Vec<Outcome>,
 }
 
-/// A transfer that the member signed.
+/// A transfer that the member signed, or that debited it under a grant.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub(crate) struct SavedTransfer {
     pub time: LedgerTime,
@@ -98,6 +98,8 @@ pub(crate) enum Source {
     KeylessProgram,
     KeyedCommand,
     GatewayFile,
+    /// Another member, under a grant. Its key is not this member's, and does not count.
+    Debit,
 }
 
 /// The annotation of a row in format version 2, which had no header.
@@ -233,7 +235,9 @@ impl SavedTransfer {
             _ if self.get_exact_id().is_some_and(|id| id.is_strict) => Class::StrictRow,
             Source::Run(_) | Source::GatewayFile => Class::Row,
             Source::KeyedCommand | Source::Program => Class::Keyed,
-            Source::Command | Source::Release1 | Source::KeylessProgram => Class::Keyless,
+            Source::Command | Source::Release1 | Source::KeylessProgram | Source::Debit => {
+                Class::Keyless
+            }
         }
     }
 

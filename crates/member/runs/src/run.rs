@@ -9,11 +9,12 @@ use std::collections::HashMap;
 use std::time::Duration;
 
 use itertools::Itertools;
-use silverbrook_client::{DEFAULT_EXPIRY, EpochId};
+use silverbrook_client::DEFAULT_EXPIRY;
 use silverbrook_types::limits::{MAX_BATCH_OPERATIONS, MAX_REQUEST_CALLS, MAX_REQUEST_OPERATIONS};
-use silverbrook_types::{Call, Height, KeyDigest, Lane, Outcome, RequestId};
+use silverbrook_types::{Call, Height, KeyDigest, Lane, LedgerClock, Outcome, RequestId};
 use tokio::time::Instant;
 
+use crate::check::PaymentCheck;
 use crate::error::Result;
 use crate::guard::list_run_guards;
 use crate::ledger::{advance_ledger_time, prove_missed_deadline, select_expiry_ms};
@@ -21,10 +22,11 @@ use crate::name::RunId;
 use crate::payment::{Payment, create_empty_call};
 use crate::plan::{Plan, plan_run};
 use crate::prediction::{PayeeCache, predict_outcomes};
-use crate::programs::ProgramPayments;
 use crate::record::{Checkpoint, Header, SavedTransfer};
 use crate::sender::{RequestEnd, Sender};
-use crate::{Index, Intent, Ledger, LedgerTime, PaymentFile, RunError, RunName, SavedCall, Turn};
+use crate::{
+    Index, Intent, Ledger, LedgerTime, PaymentFile, RunError, RunName, SavedCall, Turn, Waivers,
+};
 
 /// Two full batches.
 const MAX_ROWS_IN_FLIGHT: usize = 2 * MAX_BATCH_OPERATIONS;
@@ -53,6 +55,8 @@ pub struct RunResult {
     pub height: Height,
     pub rows: Vec<RowState>,
     pub end: RunEnd,
+    /// For the timestamps of `rows`.
+    pub clock: LedgerClock,
     /// The first plan has seen the ledger through this height.
     pub(crate) start_height: Height,
     /// For each payment.
@@ -114,9 +118,10 @@ pub(crate) struct RowRecord {
 /// What a plan depends on besides payments.
 #[derive(PartialEq)]
 struct PlanContext {
-    epoch: EpochId,
     gap: Option<LedgerTime>,
     run: RunId,
+    /// Whether a call has the run's name as its key.
+    is_name_used: bool,
 }
 
 struct RunPayment<'a, L> {
@@ -131,9 +136,7 @@ struct RunPayment<'a, L> {
     plan: Plan,
     /// `None` while there is no current plan.
     context: Option<PlanContext>,
-    /// The index and `programs` have the ledger through this time.
-    checked: LedgerTime,
-    programs: ProgramPayments<'a>,
+    check: PaymentCheck<'a>,
     payees: PayeeCache,
     turn: Turn,
     /// The ledger's time at the first plan.
@@ -153,7 +156,22 @@ pub async fn pay_run(
 ) -> Result<RunResult> {
     let name = options.intent.name.clone().unwrap_or(RunId(options.nonce).into());
     let (rows, keys, end) = (Vec::new(), Vec::new(), RunEnd::Finished);
-    let result = RunResult { name, height: Height(0), rows, end, start_height: Height(0), keys };
+    let result = RunResult {
+        name,
+        height: Height(0),
+        rows,
+        end,
+        start_height: Height(0),
+        keys,
+        clock: ledger.get_clock(),
+    };
+    let Intent { is_repeat, earliest_payment_ms, .. } = options.intent;
+    let mut check = PaymentCheck::new(file, &|_| true, Waivers { is_repeat, earliest_payment_ms });
+    if options.intent.name.is_some() && file.origin.is_none() {
+        let read_run = || index.read_run(index.resolve_name(&result.name)?.id);
+        let paid_count = index.read_latest(ledger, read_run).await?.1.summary.row_count;
+        check.expects_paid_rows = paid_count >= file.rows.len() as u64;
+    }
     let (latencies, deadline) = (HashMap::new(), Instant::now() + options.timeout);
     let mut payment = RunPayment {
         ledger,
@@ -164,8 +182,7 @@ pub async fn pay_run(
         latencies,
         plan: Plan::default(),
         context: None,
-        checked: LedgerTime::default(),
-        programs: ProgramPayments::new(file, &|_| true),
+        check,
         payees: PayeeCache::default(),
         turn: Turn::default(),
         start: None,
@@ -197,15 +214,19 @@ impl<L: Ledger> RunPayment<'_, L> {
     async fn plan_and_send(&mut self, report_progress: impl Fn(usize)) -> Result<Option<RunEnd>> {
         let Self { ledger, index, file, options, .. } = *self;
         if !self.check_new_payments().await? {
-            let start = *self.start.get_or_insert(self.checked);
+            let start = *self.start.get_or_insert(self.check.time);
             self.result.start_height = start.height;
-            index.read_snapshot(|| {
-                self.result.name = index.resolve_name(&self.result.name)?;
-                self.context = Some(self.read_context()?);
-                let (name, intent) = (&self.result.name, &options.intent);
-                self.plan = plan_run(index, &self.programs, file, name, intent, start)?;
-                Ok(())
+            let planned = self.check.read_view(index, || {
+                let name = index.resolve_name(&self.result.name)?;
+                let plan = plan_run(index, &self.check, file, &name, &options.intent, start)?;
+                Ok(plan.zip(Some((name, self.read_context()?))))
             })?;
+            let Some((plan, (name, context))) = planned.flatten() else {
+                self.check.expects_paid_rows = false;
+                return Ok(None);
+            };
+            (self.plan, self.result.name, self.context) = (plan, name, Some(context));
+            self.result.clock = ledger.get_clock();
         }
         let plan = &self.plan;
         // Once a request is saved, a rejection stands, so that the outcomes are those of file order.
@@ -238,7 +259,7 @@ impl<L: Ledger> RunPayment<'_, L> {
             }
         }
         (self.result.rows, self.result.keys, self.result.height) =
-            (rows, plan.keys.clone(), self.checked.height);
+            (rows, plan.keys.clone(), self.check.time.height);
         let unpaid_rows = unpaid.iter().flat_map(|payment| payment.rows.clone());
         let is_partial =
             !unpaid_rows.map(|index| prediction.outcomes[index].is_payment()).all_equal();
@@ -274,21 +295,18 @@ impl<L: Ledger> RunPayment<'_, L> {
 
     /// Waits for the run's turn, and reads the ledger. Returns whether the plan is still current.
     async fn check_new_payments(&mut self) -> Result<bool> {
-        let Self { ledger, index, options, checked: LedgerTime { height: after, .. }, .. } = *self;
-        self.checked = self.turn.wait_for_lock(ledger, index).await?;
-        if self.context.as_ref().is_some_and(|context| context.epoch != ledger.get_epoch()) {
-            self.programs = ProgramPayments::new(self.file, &|_| true);
-        }
-        let has_program_payment = !options.intent.is_repeat
-            && self.programs.read_new_payments(ledger, index, self.checked.height).await?;
+        let (index, after) = (self.index, self.check.time.height);
+        let has_changed = self.check.update_view(self.ledger, index, &mut self.turn).await?;
         let is_relevant = |saved: &SavedTransfer| {
             !self.latencies.contains_key(&saved.request_id)
-                && (saved.get_run() == Some(self.result.name.id) || self.programs.may_match(saved))
+                && (saved.get_run() == Some(self.result.name.id)
+                    || self.check.programs.may_match(saved))
         };
-        if has_program_payment
-            || self.context != Some(self.read_context()?)
-            || index.has_transfer_above(after, is_relevant)?
-        {
+        let is_current = || {
+            Ok(self.context == Some(self.read_context()?)
+                && !index.has_transfer_above(after, is_relevant)?)
+        };
+        if has_changed || self.check.read_view(index, is_current)? != Some(true) {
             self.context = None;
         }
         Ok(self.context.is_some())
@@ -296,7 +314,11 @@ impl<L: Ledger> RunPayment<'_, L> {
 
     fn read_context(&self) -> Result<PlanContext> {
         let (gap, run) = (self.index.find_gap()?, self.index.resolve_name(&self.result.name)?.id);
-        Ok(PlanContext { epoch: self.ledger.get_epoch(), gap, run })
+        Ok(PlanContext {
+            gap,
+            run,
+            is_name_used: self.index.find_named_call(&self.result.name)?.is_some(),
+        })
     }
 
     /// `due` holds indices of payments. Returns `None` if some are unsent because of another payment.
@@ -308,16 +330,16 @@ impl<L: Ledger> RunPayment<'_, L> {
     ) -> Result<Option<RunEnd>> {
         let (guard_keys, timeout) = (list_run_guards(), self.options.timeout);
         let (lifetime, deadline_ms) = (DEFAULT_EXPIRY.min(timeout / 2), self.options.deadline_ms);
-        let mut sender = Sender::new(self.ledger, Lane::Rows, self.checked);
+        let mut sender = Sender::new(self.ledger, Lane::Rows, self.check.time);
         let mut opening = Some(Header::Opening {
             name: self.result.name.clone(),
             is_repeat: self.options.intent.is_repeat,
-            checkpoint: Checkpoint { height: self.checked.height, ..Checkpoint::default() },
-            file_digest: self.file.compute_digest(),
+            checkpoint: Checkpoint { height: self.check.time.height, ..Checkpoint::default() },
+            file_digest: Some(self.file.compute_digest()),
         });
         let (mut free_guards, mut end) = (vec![&guard_keys[..]], Some(RunEnd::Finished));
         let (mut has_lost, mut is_overdue) = (false, false);
-        if prove_missed_deadline(self.ledger, self.checked, deadline_ms).is_some() {
+        if prove_missed_deadline(self.ledger, self.check.time, deadline_ms).is_some() {
             return Ok(Some(RunEnd::DeadlinePassed));
         }
         loop {
@@ -402,12 +424,13 @@ impl<L: Ledger> RunPayment<'_, L> {
         if self.options.intent.is_repeat {
             return Ok(false);
         }
-        let keys = self.ledger.read_lane(Lane::Keys, self.programs.height, Duration::ZERO).await?;
+        let keys =
+            self.ledger.read_lane(Lane::Keys, self.check.programs.height, Duration::ZERO).await?;
         if keys.links.is_empty() {
             return Ok(false);
         }
-        let end = self.index.synchronize_payments(self.ledger).await?.height;
-        let is_found = self.programs.read_new_payments(self.ledger, self.index, end).await?;
+        let end = self.index.synchronize_view(self.ledger, false).await?.0.height;
+        let is_found = self.check.programs.read_new_payments(self.ledger, self.index, end).await?;
         self.context.take_if(|_| is_found);
         Ok(is_found)
     }

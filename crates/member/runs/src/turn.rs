@@ -9,6 +9,7 @@ use silverbrook_types::{Call, KeyDigest, KeyedRequest, Lane, Operation};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::error::Result;
+use crate::index::IndexVersion;
 use crate::{Index, Ledger, LedgerTime};
 
 /// Of a reservation, in the ledger's time.
@@ -37,19 +38,20 @@ impl Turn {
     }
 
     /// Waits while another writer has the oldest reservation. Returns the time through which `index` then has
-    /// every checked payment.
+    /// every checked payment, in which version. See [`Index::synchronize_view`] for `retries_gap`.
     pub(crate) async fn wait_for_lock(
         &mut self,
         ledger: &impl Ledger,
         index: &Index,
-    ) -> Result<LedgerTime> {
-        let mut checked = index.synchronize_payments(ledger).await?;
+        retries_gap: bool,
+    ) -> Result<(LedgerTime, IndexVersion)> {
+        let mut checked = index.synchronize_view(ledger, retries_gap).await?;
         if self.loss_count > MAX_UNRESERVED_LOSSES
             && self.reservation.is_none_or(|(_, end)| end <= Instant::now())
         {
-            let key = save_reservation(ledger, checked).await?;
+            let key = save_reservation(ledger, checked.0).await?;
             self.reservation = Some((key, Instant::now() + RESERVATION_LIFETIME));
-            checked = index.synchronize_payments(ledger).await?;
+            checked = index.synchronize_view(ledger, false).await?;
         }
         // This bounds the wait also if the host's clock is behind, or new reservations keep coming.
         let deadline = Instant::now() + RESERVATION_LIFETIME;
@@ -58,7 +60,7 @@ impl Turn {
             && Some(oldest) != self.get_reservation()
         {
             sleep(POLL_INTERVAL).await;
-            checked = index.synchronize_payments(ledger).await?;
+            checked = index.synchronize_view(ledger, false).await?;
         }
         Ok(checked)
     }

@@ -35,7 +35,8 @@ impl<'a> Body<'a> {
             let consumed = &self.text[start.byte() as usize..end.byte() as usize];
             let source = consumed.trim_start_matches('\n');
             let empty_line_count = consumed.len() - source.len();
-            let line_number = self.header.line_number + start.line() as usize + empty_line_count;
+            let line_number =
+                self.header.last_line_number + start.line() as usize + empty_line_count;
             // A file that is truncated after an opening quote ends with an empty field.
             let is_empty = record.iter().all(|field| field.trim().is_empty())
                 && source.matches('"').count().is_multiple_of(2);

@@ -24,7 +24,7 @@ pub(crate) struct Header {
     indexes: BTreeMap<String, usize>,
     /// Includes the empty fields at the end.
     pub field_count: usize,
-    pub line_number: usize,
+    pub last_line_number: usize,
 }
 
 /// Returns the header and the text below it.
@@ -33,13 +33,17 @@ pub(crate) fn find_header(
     schema: Schema,
     skips_any_title: bool,
 ) -> Result<(Header, &str), TableError> {
-    let (mut body_offset, expected) = (0, schema.required.join(","));
+    let (mut line_offset, expected) = (0, schema.required.join(","));
     let mut closest: Option<(usize, Vec<&str>)> = None;
     let is_data = |line| DELIMITERS.iter().any(|&it| may_be_row(line, it, schema));
     for (line_number, line) in (1..).zip(text.split_inclusive('\n').take(MAX_TITLE_LINES + 1)) {
-        body_offset += line.len();
-        for delimiter in DELIMITERS {
-            let record = create_reader(line, delimiter).records().next().and_then(Result::ok);
+        let rest = &text[line_offset..];
+        line_offset += line.len();
+        for delimiter in DELIMITERS.into_iter().filter(|_| line != "\n") {
+            // A quoted name may hold line breaks.
+            let mut reader = create_reader(rest, delimiter);
+            let record = reader.records().next().and_then(Result::ok);
+            let (source, body) = rest.split_at(reader.position().byte() as usize);
             let mut names: Vec<_> = record.iter().flatten().map(normalize_name).collect();
             let mut missing = schema.required.to_vec();
             missing.retain(|required| !names.iter().any(|name| name == required));
@@ -47,9 +51,11 @@ pub(crate) fn find_header(
                 let field_count = names.len();
                 while names.pop_if(|name| name.is_empty()).is_some() {}
                 let indexes = names.iter().cloned().zip(0..names.len()).rev().collect();
-                let header = Header { schema, delimiter, names, indexes, field_count, line_number };
-                header
-                    .check_names()
+                let last_line_number = line_number + source.lines().count() - 1;
+                let header =
+                    Header { schema, delimiter, names, indexes, field_count, last_line_number };
+                (header.check_absorbed_rows(source))
+                    .and_then(|()| header.check_names())
                     .map_err(|cause| TableError::InvalidHeader { line_number, cause })?;
                 let mut titles = text.lines().take(line_number - 1);
                 if let Some(index) = titles.position(|it| !skips_any_title && is_data(it)) {
@@ -60,7 +66,7 @@ pub(crate) fn find_header(
                     );
                     return Err(TableError::InvalidHeader { line_number: index + 1, cause });
                 }
-                return Ok((header, &text[body_offset..]));
+                return Ok((header, body));
             }
             let fewest_missing =
                 closest.as_ref().map_or(schema.required.len(), |(_, missing)| missing.len());
@@ -121,6 +127,20 @@ impl Header {
         indexes.max().map_or(0, |index| index + 1)
     }
 
+    /// A quote that is not closed in the header turns the rows below it into a part of a name.
+    fn check_absorbed_rows(&self, source: &str) -> Result<(), String> {
+        let is_damaged = source.lines().count() > 1
+            && (!source.matches('"').count().is_multiple_of(2)
+                || source.lines().skip(1).any(|line| self.matches_row(line)));
+        match is_damaged {
+            true => {
+                Err("a quoted name in the header contains rows; close or remove its quote"
+                    .to_owned())
+            }
+            false => Ok(()),
+        }
+    }
+
     fn check_names(&self) -> Result<(), String> {
         let mut absent_columns = self.schema.optional.to_vec();
         absent_columns.retain(|column| self.find_column(column).is_none());
@@ -150,5 +170,5 @@ fn resembles_name(name: &str, known: &str) -> bool {
 }
 
 fn normalize_name(name: &str) -> String {
-    name.trim().trim_matches('"').to_lowercase().replace([' ', '\u{a0}', '-'], "_")
+    name.trim().trim_matches('"').to_lowercase().replace([' ', '\n', '\u{a0}', '-'], "_")
 }

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use serde_json::{Value, json};
-use silverbrook_runs::{RunSummary, format_time};
-use silverbrook_types::MemberIndex;
+use silverbrook_runs::{Ledger, RunList, RunSummary, format_time};
+use silverbrook_types::{LedgerClock, MemberIndex};
 
 use crate::arguments::parse_seconds;
 use crate::files::print_json;
@@ -29,9 +29,10 @@ impl Arguments {
         let signer = session.wait_for_signer(self.member, self.timeout)?;
         let PaymentContext { ledger, index, .. } =
             PaymentContext::open(&session, &signer, self.timeout)?;
-        let height = index.synchronize_payments(&ledger).await?.height;
-        let runs: Value = index.list_runs()?.iter().map(describe_run).collect();
-        let gap_end = index.find_uncovered_gap()?.map(|gap| format_time(gap.timestamp_ms));
+        let RunList { height, runs, gap } = index.list_runs(&ledger).await?;
+        let clock = ledger.get_clock();
+        let runs: Value = runs.iter().map(|run| describe_run(run, &clock)).collect();
+        let gap_end = gap.map(|gap| format_time(clock.to_unix_ms(gap.timestamp_ms)));
         if let Some(time) = &gap_end {
             tracing::warn!(
                 "runs up to {time} may be missing: they were pruned before this host read them"
@@ -41,12 +42,12 @@ impl Arguments {
     }
 }
 
-fn describe_run(run: &RunSummary) -> Value {
+fn describe_run(run: &RunSummary, clock: &LedgerClock) -> Value {
     json!({
         "run": run.name.to_string(),
         "paid_rows": run.row_count,
         "paid_amount": run.amount.to_string(),
-        "first_time": format_time(run.first_timestamp_ms),
-        "last_time": format_time(run.last_timestamp_ms),
+        "first_time": format_time(clock.to_unix_ms(run.first_timestamp_ms)),
+        "last_time": format_time(clock.to_unix_ms(run.last_timestamp_ms)),
     })
 }

@@ -51,7 +51,7 @@ impl Index {
         })
     }
 
-    /// The first height in `links` with a payment by `member` that the index lacks.
+    /// The first height in `links` with a payment by or from `member` that the index lacks.
     fn find_unchecked_height(
         &self,
         member: MemberIndex,
@@ -61,7 +61,7 @@ impl Index {
             for link in links {
                 for entry in &link.entries {
                     let position = compute_position(link.height, entry.index);
-                    if entry.request.member == member
+                    if (entry.request.member == member || entry.get_payer() == Some(member))
                         && entry.outcome.is_payment()
                         && self.find_transfer(position)?.is_none()
                     {

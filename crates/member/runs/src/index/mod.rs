@@ -9,6 +9,7 @@ mod rewrite;
 mod runs;
 mod sync;
 
+use std::cell::RefCell;
 use std::ops::ControlFlow;
 use std::path::Path;
 use std::time::Duration;
@@ -17,9 +18,11 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use rusqlite::{
     Connection, ErrorCode, OptionalExtension, Params, Transaction, TransactionBehavior,
 };
-use silverbrook_types::{GenesisRoot, Height, KeyDigest, MemberIndex};
+use silverbrook_client::EpochId;
+use silverbrook_types::{GenesisRoot, Height, KeyDigest, LedgerClock, MemberIndex};
 
 use self::integrity::{decode_value, encode_value};
+pub use self::runs::RunList;
 use crate::error::Result;
 use crate::fingerprint::Fingerprint;
 use crate::matching::Class;
@@ -47,6 +50,7 @@ const SCHEMA: &str = "
         fingerprint INTEGER, namespace INTEGER, position INTEGER,
         PRIMARY KEY (fingerprint, namespace, position)) WITHOUT ROWID;
     CREATE TABLE IF NOT EXISTS runs (id BLOB PRIMARY KEY, value BLOB);
+    CREATE TABLE IF NOT EXISTS last_files (run BLOB PRIMARY KEY, height INTEGER, value BLOB);
     CREATE TABLE IF NOT EXISTS reservations (key BLOB PRIMARY KEY, expiry_ms INTEGER);
     CREATE TABLE IF NOT EXISTS calls (position INTEGER PRIMARY KEY, key BLOB, value BLOB);
     CREATE TABLE IF NOT EXISTS attempts (key BLOB PRIMARY KEY, value BLOB) WITHOUT ROWID;
@@ -55,9 +59,19 @@ const SCHEMA: &str = "
 
 pub struct Index {
     connection: Connection,
+    /// Of the ledger, at the last synchronization.
+    clock: RefCell<LedgerClock>,
 }
 
-/// With the key that its command generated. Formats 3 and 4 had none.
+/// While this stays the same, the index only gains heights, all of one timeline.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) struct IndexVersion {
+    pub epoch: EpochId,
+    deletion_count: u64,
+}
+
+/// With the key that its command generated. Formats 3 and 4 had none. A call is stored once, and has a
+/// fingerprint for its contents and for its key.
 pub(crate) type StoredCall = (SavedCall, Option<[u8; 16]>);
 
 /// How much of the ledger the index holds.
@@ -81,6 +95,12 @@ pub(crate) struct Progress {
     /// Format 3 or 4 stored the payments through this height. It omitted the keyed ones without a reference, and
     /// did not tell a gateway's rows from the payments of programs.
     pub migrated_height: Height,
+    /// Format 5 stored the checked payments through this height, without the keys of their calls.
+    reread_height: Height,
+    /// Format 5 raised `program_height` past the debits under grants.
+    lacks_debits: bool,
+    /// How often heights were deleted, after a restart or to read a gap again.
+    deletion_count: u64,
 }
 
 /// Where a host keeps the index of `member`, relative to its other state.
@@ -107,7 +127,7 @@ impl Index {
             }
             _ => Err(error),
         });
-        let index = Self { connection: connection? };
+        let index = Self { connection: connection?, clock: RefCell::default() };
         index.migrate_format().map(|()| index)
     }
 
@@ -116,15 +136,18 @@ impl Index {
         self.execute_statement("INSERT OR IGNORE INTO reported VALUES (?)", [id])
     }
 
-    /// Records that the user has seen the final result of a call with `key`.
-    pub(crate) fn mark_call_reported(
+    /// Records that the user has seen the results of `calls`, and the end of the attempt with `attempt_key`.
+    pub(crate) fn mark_calls_reported(
         &self,
-        key: KeyDigest,
-        saved: Option<&SavedCall>,
+        attempt_key: Option<KeyDigest>,
+        calls: &[SavedCall],
     ) -> Result<()> {
         self.run_transaction(TransactionBehavior::Immediate, || {
-            saved.into_iter().try_for_each(|saved| self.mark_reported(&saved.request_id.0))?;
-            self.execute_statement("DELETE FROM attempts WHERE key = ?", [key.0])
+            calls.iter().try_for_each(|saved| self.mark_reported(&saved.request_id.0))?;
+            self.execute_statement(
+                "DELETE FROM attempts WHERE key = ?",
+                [attempt_key.map(|it| it.0)],
+            )
         })
     }
 
@@ -172,6 +195,16 @@ impl Index {
         Ok((last.height > Height(0)).then_some(last))
     }
 
+    /// Whether the checked payments at `height` may have been pruned before they were read.
+    pub(crate) fn is_in_gap(&self, height: Height) -> Result<bool> {
+        Ok(self.find_gap()?.is_some_and(|gap| height <= gap.height))
+    }
+
+    /// The Unix time of a header's `timestamp_ms`.
+    pub(crate) fn convert_timestamp_ms(&self, timestamp_ms: u64) -> u64 {
+        self.clock.borrow().to_unix_ms(timestamp_ms)
+    }
+
     /// The paid and rejected rows of `run` above the height `after`, in ledger order.
     pub(crate) fn list_rows(&self, run: RunId, after: Height) -> Result<Vec<SavedTransfer>> {
         let query = "SELECT value FROM transfers WHERE run = ? AND position >= ? ORDER BY position";
@@ -214,7 +247,24 @@ impl Index {
 
     /// Gives all reads of `read` one state of the index.
     pub(crate) fn read_snapshot<T>(&self, read: impl FnOnce() -> Result<T>) -> Result<T> {
-        self.run_transaction(TransactionBehavior::Deferred, read)
+        match self.connection.is_autocommit() {
+            true => self.run_transaction(TransactionBehavior::Deferred, read),
+            false => read(),
+        }
+    }
+
+    /// Like [`Self::read_snapshot`]. `None` unless the index is still at `version`.
+    pub(crate) fn read_version<T>(
+        &self,
+        version: IndexVersion,
+        read: impl FnOnce() -> Result<T>,
+    ) -> Result<Option<T>> {
+        self.read_snapshot(|| self.has_version(version)?.then(read).transpose())
+    }
+
+    fn has_version(&self, version: IndexVersion) -> Result<bool> {
+        Ok(self.read_value("SELECT value FROM epoch", [])? == Some(version.epoch)
+            && self.read_progress()?.deletion_count == version.deletion_count)
     }
 
     fn run_transaction<T>(

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use itertools::Itertools;
 use rusqlite::TransactionBehavior;
+use silverbrook_api::normalize_reference;
 use silverbrook_client::EpochId;
 use silverbrook_types::{Height, KeyDigest, Lane};
 
@@ -17,57 +18,98 @@ use crate::record::{SavedTransfer, compute_position};
 use crate::{Ledger, LedgerTime, RunError, RunSummary, SavedCall};
 
 /// SQLite's `user_version`, which format version 3 left at 0.
-const FORMAT_VERSION: u32 = 5;
+const FORMAT_VERSION: u32 = 6;
 /// Transfers are rewritten this many at a time.
 const BATCH_SIZE: u32 = 1 << 18;
 
 impl Index {
     /// Builds the fingerprints of this format from the stored payments. Earlier releases cannot read the result.
     pub(super) fn migrate_format(&self) -> Result<()> {
-        let is_current =
+        let read_format =
             || match self.connection.pragma_query_value(None, "user_version", |row| row.get(0))? {
                 version if version > FORMAT_VERSION => Err(RunError::LaterIndex(version)),
-                version => Ok(version == FORMAT_VERSION),
+                version => Ok(version),
             };
-        if is_current()? {
+        if read_format()? == FORMAT_VERSION {
             return Ok(());
         }
         self.run_transaction(TransactionBehavior::Immediate, || {
-            if is_current()? {
-                return Ok(());
-            }
-            let lost_payments = "SELECT 1 FROM fingerprints
-                WHERE position NOT IN (SELECT position FROM transfers)
-                AND position NOT IN (SELECT position FROM calls)";
-            if self.has_row(lost_payments, [])? {
-                return Err(RunError::DamagedIndex("it has lost a payment"));
-            }
-            self.connection.execute_batch(
-                "DELETE FROM fingerprints; DELETE FROM fingerprint_sums;
-                 DROP INDEX IF EXISTS runs_by_recorded_height",
-            )?;
-            let (lane_height, feed_height, gap, feed_gap, covered_height) =
-                self.read_value("SELECT value FROM progress", [])?.unwrap_or_default();
-            // With a `feed_height` of 0, the checked payments that validators keep are read again.
-            let progress = Progress {
-                lane_height,
-                gap,
-                feed_gap,
-                covered_height,
-                program_height: feed_height,
-                migrated_height: feed_height,
-                ..Progress::default()
-            };
-            let mut update = Update::new(self, progress);
-            update.rewrite_entries()?;
-            update.write_changes()?;
-            let runs: Vec<(RunSummary, bool, Option<LedgerTime>)> =
-                self.list_values("SELECT value FROM runs", [])?;
-            for (summary, is_pruned, _) in runs {
-                self.write_run(&StoredRun { summary, is_pruned, file_digest: None })?;
+            match read_format()? {
+                FORMAT_VERSION => return Ok(()),
+                5 => self.migrate_format_5()?,
+                _ => self.migrate_format_4()?,
             }
             Ok(self.connection.pragma_update(None, "user_version", FORMAT_VERSION)?)
         })
+    }
+
+    /// Keeps the fingerprints, so a lost payment is still noticed.
+    fn migrate_format_5(&self) -> Result<()> {
+        let (
+            lane_height,
+            feed_height,
+            gap,
+            feed_gap,
+            covered_height,
+            program_height,
+            gap_start,
+            migrated_height,
+        ) = self.read_value("SELECT value FROM progress", [])?.unwrap_or_default();
+        let progress = Progress {
+            lane_height,
+            // The checked calls that validators keep are read again, for their keys.
+            feed_height: Height(0),
+            gap,
+            feed_gap,
+            covered_height,
+            program_height,
+            gap_start,
+            migrated_height,
+            reread_height: feed_height,
+            lacks_debits: true,
+            deletion_count: 0,
+        };
+        let mut update = Update::new(self, progress);
+        update.rewrite_transfers(|saved| {
+            let text = saved.get_reference().to_string();
+            normalize_reference(&text) != text
+        })?;
+        update.write_changes()
+    }
+
+    /// Also for format 3, and for an empty file.
+    fn migrate_format_4(&self) -> Result<()> {
+        let lost_payments = "SELECT 1 FROM fingerprints
+                WHERE position NOT IN (SELECT position FROM transfers)
+                AND position NOT IN (SELECT position FROM calls)";
+        if self.has_row(lost_payments, [])? {
+            return Err(RunError::DamagedIndex("it has lost a payment"));
+        }
+        self.connection.execute_batch(
+            "DELETE FROM fingerprints; DELETE FROM fingerprint_sums;
+                 DROP INDEX IF EXISTS runs_by_recorded_height",
+        )?;
+        let (lane_height, feed_height, gap, feed_gap, covered_height) =
+            self.read_value("SELECT value FROM progress", [])?.unwrap_or_default();
+        // With a `feed_height` of 0, the checked payments that validators keep are read again.
+        let progress = Progress {
+            lane_height,
+            gap,
+            feed_gap,
+            covered_height,
+            program_height: feed_height,
+            migrated_height: feed_height,
+            ..Progress::default()
+        };
+        let mut update = Update::new(self, progress);
+        update.rewrite_entries()?;
+        update.write_changes()?;
+        let runs: Vec<(RunSummary, bool, Option<LedgerTime>)> =
+            self.list_values("SELECT value FROM runs", [])?;
+        for (summary, is_pruned, _) in runs {
+            self.write_run(&StoredRun { summary, is_pruned, file_digest: None })?;
+        }
+        Ok(())
     }
 
     /// Deletes the heights that are not on the history of the latest epoch, and returns that epoch.
@@ -124,8 +166,10 @@ impl Index {
         let start = [compute_position(height.next(), 0)];
         self.execute_statement("DELETE FROM transfers WHERE position >= ?", start)?;
         self.execute_statement("DELETE FROM calls WHERE position >= ?", start)?;
+        self.execute_statement("DELETE FROM last_files WHERE height > ?", [height.0 as i64])?;
         self.delete_fingerprints(start[0])?;
         let mut progress = self.read_progress()?;
+        progress.deletion_count += 1;
         for value in [
             &mut progress.lane_height,
             &mut progress.feed_height,
@@ -134,6 +178,7 @@ impl Index {
             &mut progress.covered_height,
             &mut progress.program_height,
             &mut progress.migrated_height,
+            &mut progress.reread_height,
         ] {
             *value = height.min(*value);
         }
@@ -162,17 +207,26 @@ impl Index {
 }
 
 impl Update<'_> {
-    /// Stores each transfer and call again, with its fingerprints.
-    fn rewrite_entries(&mut self) -> Result<()> {
+    /// Stores each transfer that `is_selected` accepts again, with its fingerprints.
+    fn rewrite_transfers(&mut self, is_selected: impl Fn(&SavedTransfer) -> bool) -> Result<()> {
         let (index, mut last_position) = (self.index, Some(-1));
         while let Some(after) = last_position {
             let query = "SELECT value FROM transfers WHERE position > ? ORDER BY position LIMIT ?";
             let transfers: Vec<SavedTransfer> = index.list_values(query, (after, BATCH_SIZE))?;
-            transfers.iter().try_for_each(|saved| self.insert_transfer(saved))?;
+            transfers
+                .iter()
+                .filter(|it| is_selected(it))
+                .try_for_each(|saved| self.insert_transfer(saved))?;
             index.insert_fingerprints(std::mem::take(&mut self.fingerprints))?;
             last_position = transfers.last().map(|saved| saved.get_position().max(after + 1));
         }
-        let mut statement = index.connection.prepare("SELECT value, key FROM calls")?;
+        Ok(())
+    }
+
+    /// Stores each transfer and call again, with its fingerprints.
+    fn rewrite_entries(&mut self) -> Result<()> {
+        self.rewrite_transfers(|_| true)?;
+        let mut statement = self.index.connection.prepare("SELECT value, key FROM calls")?;
         let calls =
             statement.query_map([], |row| Ok((KeyDigest(row.get(1)?), decode_value(row)?)))?;
         let calls: Vec<(_, SavedCall)> = calls.try_collect()?;

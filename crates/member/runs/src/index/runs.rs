@@ -1,14 +1,16 @@
 //! The summaries of runs.
 
+use std::ops::ControlFlow;
+
 use borsh::{BorshDeserialize, BorshSerialize};
-use silverbrook_types::KeyDigest;
+use silverbrook_types::{Height, KeyDigest};
 
 use super::Index;
 use super::integrity::encode_value;
 use crate::error::Result;
-use crate::name::RunId;
-use crate::record::Checkpoint;
-use crate::{LedgerTime, RunName, RunSummary};
+use crate::name::{RunId, compute_name_key, list_spellings};
+use crate::record::{Checkpoint, SavedTransfer, Source};
+use crate::{Ledger, LedgerTime, RunName, RunSummary, SavedCall};
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) struct StoredRun {
@@ -19,17 +21,72 @@ pub(crate) struct StoredRun {
     pub file_digest: Option<KeyDigest>,
 }
 
+/// Every run that has paid a row through `height`, oldest first.
+pub struct RunList {
+    pub height: Height,
+    pub runs: Vec<RunSummary>,
+    /// The end of the pruned history whose runs are unknown.
+    pub gap: Option<LedgerTime>,
+}
+
 impl Index {
-    /// Every run that has paid a row, oldest first.
-    pub fn list_runs(&self) -> Result<Vec<RunSummary>> {
-        let runs = self.list_values::<StoredRun>("SELECT value FROM runs", [])?.into_iter();
-        let mut runs = Vec::from_iter(runs.map(|run| run.summary).filter(|run| run.row_count > 0));
+    pub async fn list_runs(&self, ledger: &impl Ledger) -> Result<RunList> {
+        let read_runs = || {
+            let runs = self.list_values::<StoredRun>("SELECT value FROM runs", [])?;
+            Ok((runs, self.find_uncovered_gap()?))
+        };
+        let (time, (runs, gap)) = self.read_latest(ledger, read_runs).await?;
+        let runs = runs.into_iter().map(|run| run.summary);
+        let mut runs = Vec::from_iter(runs.filter(|run| run.row_count > 0));
         runs.sort_by_key(|run| (run.first_timestamp_ms, run.name.id.0));
-        Ok(runs)
+        Ok(RunList { height: time.height, runs, gap })
+    }
+
+    /// The last applied command or gateway's file that has `name` as its key.
+    pub(crate) fn find_named_call(&self, name: &RunName) -> Result<Option<SavedCall>> {
+        let keys = name.to_key().into_iter().flat_map(|key| list_spellings(&key));
+        let calls = keys.map(|key| self.find_call(compute_name_key(key.compute_digest())));
+        Ok(calls.filter_map(Result::transpose).next().transpose()?.map(|(saved, _)| saved))
+    }
+
+    /// Whether release 1 began the run `id`, and this host has not read its journal.
+    pub(crate) fn lacks_release_1_journal(&self, id: RunId) -> Result<bool> {
+        let (mut last_request_id, mut is_lacking) = (None, false);
+        let query = "SELECT value FROM transfers ORDER BY position";
+        self.visit_values(query, [], |saved: SavedTransfer| {
+            let is_first_request = last_request_id.replace(saved.request_id)
+                != Some(saved.request_id)
+                && RunId::from_release_1_request(saved.request_id) == id;
+            is_lacking = is_first_request && saved.source == Source::Release1;
+            let is_done = is_first_request || !saved.is_from_release_1();
+            Ok(if is_done { ControlFlow::Break(()) } else { ControlFlow::Continue(()) })
+        })?;
+        Ok(is_lacking)
+    }
+
+    /// The height from which on `run` has sent only the file with `digest`. `None` if its last file was another.
+    pub(crate) fn find_file_start(&self, run: RunId, digest: KeyDigest) -> Result<Option<Height>> {
+        let last: Option<(Option<KeyDigest>, Height)> =
+            self.read_value("SELECT value FROM last_files WHERE run = ?", [run.0])?;
+        Ok(last.filter(|last| last.0 == Some(digest)).map(|(_, height)| height))
+    }
+
+    /// `run` has sent the file with `digest` at `height`.
+    pub(super) fn record_file(
+        &self,
+        run: RunId,
+        digest: Option<KeyDigest>,
+        height: Height,
+    ) -> Result<()> {
+        if digest.map(|digest| self.find_file_start(run, digest)).transpose()?.flatten().is_some() {
+            return Ok(());
+        }
+        let columns = (run.0, height.0 as i64, encode_value(&(digest, height)));
+        self.execute_statement("REPLACE INTO last_files VALUES (?, ?, ?)", columns)
     }
 
     /// The end of the pruned history whose runs are unknown, if there is any.
-    pub fn find_uncovered_gap(&self) -> Result<Option<LedgerTime>> {
+    pub(crate) fn find_uncovered_gap(&self) -> Result<Option<LedgerTime>> {
         let progress = self.read_progress()?;
         Ok(Some(progress.gap).filter(|gap| gap.height > progress.covered_height))
     }

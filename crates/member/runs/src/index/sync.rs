@@ -2,7 +2,6 @@
 //! traffic. The lanes say which transfers those are, and the feed has their contents.
 
 use std::collections::HashMap;
-use std::ops::Range;
 use std::time::Duration;
 
 use itertools::Itertools;
@@ -12,12 +11,13 @@ use silverbrook_types::{
 };
 
 use super::integrity::{Entry, encode_value};
-use super::{CALL_NAMESPACE, Index, Progress, StoredCall};
+use super::{CALL_NAMESPACE, Index, IndexVersion, Progress, StoredCall};
+use crate::call::compute_keyed_call_key;
 use crate::error::Result;
 use crate::fingerprint::Fingerprint;
-use crate::guard::{Attachment, CheckedCall};
+use crate::guard::CheckedCall;
 use crate::ledger::read_checked_requests;
-use crate::name::RunId;
+use crate::name::{RunId, compute_name_key};
 use crate::record::{Checkpoint, Header, SavedTransfer, Source, compute_position};
 use crate::row_id::decode_ids;
 use crate::turn::{RESERVATION_LIFETIME, decode_reservation};
@@ -32,7 +32,7 @@ struct IndexedRequest {
     time: LedgerTime,
     header: Option<Header>,
     transfers: Vec<SavedTransfer>,
-    /// The calls of commands without a key of the caller's.
+    /// The applied calls of commands and gateways' files, under each digest by which they are found.
     calls: Vec<(KeyDigest, StoredCall)>,
     checkpoints: Vec<Checkpoint>,
     reservation: Option<KeyDigest>,
@@ -57,19 +57,46 @@ pub(super) struct Update<'a> {
 impl Index {
     /// Reads the member's checked payments, and returns the time through which the index has them.
     pub async fn synchronize_payments(&self, ledger: &impl Ledger) -> Result<LedgerTime> {
-        let mut is_gap_retried = false;
+        Ok(self.synchronize_view(ledger, true).await?.0)
+    }
+
+    /// Synchronizes, and gives `read` a snapshot that has the checked payments through the returned time.
+    pub(crate) async fn read_latest<T>(
+        &self,
+        ledger: &impl Ledger,
+        read: impl Fn() -> Result<T>,
+    ) -> Result<(LedgerTime, T)> {
+        let mut retries_gap = true;
+        loop {
+            let (time, version) =
+                self.synchronize_view(ledger, std::mem::take(&mut retries_gap)).await?;
+            if let Some(value) = self.read_version(version, &read)? {
+                return Ok((time, value));
+            }
+        }
+    }
+
+    /// The index has the checked payments through the returned time while it is at the returned version. With
+    /// `retries_gap`, reads a gap again if it can. That changes the version, also if the gap remains.
+    pub(crate) async fn synchronize_view(
+        &self,
+        ledger: &impl Ledger,
+        mut retries_gap: bool,
+    ) -> Result<(LedgerTime, IndexVersion)> {
         'epochs: loop {
             let epoch = self.follow_epoch(ledger).await?;
-            if !std::mem::replace(&mut is_gap_retried, true) {
+            if std::mem::take(&mut retries_gap) {
                 tokio::select! {
                     biased;
                     result = self.retry_gap(ledger) => result?,
                     () = wait_for_later_epoch(ledger, epoch) => continue,
                 }
             }
-            let Progress { lane_height, feed_height, .. } = self.read_progress()?;
-            let start = lane_height.min(feed_height);
-            let (mut after, mut requests, mut gaps) = (start, Vec::new(), [None; 2]);
+            let Progress { lane_height, feed_height, deletion_count, lacks_debits, .. } =
+                self.read_progress()?;
+            let version = IndexVersion { epoch, deletion_count };
+            let (mut after, mut requests, mut gaps) =
+                (lane_height.min(feed_height), Vec::new(), [None; 2]);
             let mut has_links = false;
             let page = loop {
                 let mut page = tokio::select! {
@@ -91,20 +118,36 @@ impl Index {
             if ledger.get_epoch() != epoch {
                 continue;
             }
-            self.import_release_1(ledger, page.first_lane_height.previous()).await?;
+            self.import_release_1(ledger, version, page.first_lane_height.previous()).await?;
             if has_links || gaps != [None; 2] {
-                self.apply_update(|update| update.append_requests(requests, gaps, start..after))?;
+                self.extend_version(version, |update| {
+                    update.append_requests(requests, gaps, after)
+                })?;
             }
-            let Progress { lane_height, feed_height, .. } = self.read_progress()?;
-            if page.is_caught_up && lane_height.min(feed_height) >= start {
-                return Ok(page.end);
+            if page.is_caught_up && lacks_debits {
+                // Rules version 1 has no grants.
+                let end = ledger.find_rules_1_end().unwrap_or(page.end.height);
+                self.extend_version(version, |Update { progress, .. }| {
+                    (progress.program_height, progress.lacks_debits) =
+                        (progress.program_height.min(end), false);
+                    Ok(())
+                })?;
+            }
+            if page.is_caught_up && self.read_version(version, || Ok(()))?.is_some() {
+                self.clock.replace(ledger.get_clock());
+                return Ok((page.end, version));
             }
             tracing::info!(height = %after, "reading the member's payments from the ledger");
         }
     }
 
     /// Stores the payments through `end`, the last height of release 1. No lane or look-up has those.
-    async fn import_release_1(&self, ledger: &impl Ledger, end: Height) -> Result<()> {
+    async fn import_release_1(
+        &self,
+        ledger: &impl Ledger,
+        version: IndexVersion,
+        end: Height,
+    ) -> Result<()> {
         let (mut after, mut gap) = (self.read_progress()?.program_height, None);
         let mut transfers = Vec::new();
         while after < end {
@@ -116,7 +159,7 @@ impl Index {
                 transfers.extend(own.map(|it| SavedTransfer::new(time, it, Source::Release1)));
             }
             if after == end || transfers.len() >= MAX_BUFFERED_TRANSFERS {
-                self.apply_update(|update| {
+                self.extend_version(version, |update| {
                     let Progress { program_height, feed_gap, .. } = &mut update.progress;
                     raise_gap(feed_gap, gap, *program_height);
                     *program_height = after.max(*program_height);
@@ -131,7 +174,7 @@ impl Index {
     /// Makes a run of the requests that a journal of release 1 holds, each with its transfers.
     pub fn import_journal(&self, requests: &[(SavedCall, Vec<Transfer>)]) -> Result<()> {
         let Some((first, _)) = requests.first() else { return Ok(()) };
-        let run = RunId::compute("version 1 run", &first.request_id);
+        let run = RunId::from_release_1_request(first.request_id);
         self.apply_update(|update| {
             let known =
                 self.list_rows(run, Height(0))?.iter().map(|saved| saved.request_id).counts();
@@ -159,6 +202,15 @@ impl Index {
             }
             self.write_run(&stored)
         })
+    }
+
+    /// Does nothing if another command has deleted heights, since `change` would then leave some unread.
+    fn extend_version(
+        &self,
+        version: IndexVersion,
+        change: impl FnOnce(&mut Update) -> Result<()>,
+    ) -> Result<()> {
+        self.apply_update(|update| if self.has_version(version)? { change(update) } else { Ok(()) })
     }
 
     pub(super) fn apply_update(
@@ -191,14 +243,12 @@ impl<'a> Update<'a> {
         &mut self,
         requests: Vec<IndexedRequest>,
         gaps: [Option<LedgerTime>; 2],
-        Range { start, end }: Range<Height>,
+        end: Height,
     ) -> Result<()> {
-        let Progress { lane_height, feed_height, migrated_height, .. } = self.progress;
-        let read_height = feed_height.max(migrated_height);
-        // Another command has deleted heights, which this one has not read.
-        if lane_height.min(feed_height) < start {
-            return Ok(());
-        } else if self.index.find_gap()?.is_none() {
+        let Progress { lane_height, feed_height, migrated_height, reread_height, .. } =
+            self.progress;
+        let read_height = feed_height.max(migrated_height).max(reread_height);
+        if self.index.find_gap()?.is_none() {
             self.progress.gap_start = lane_height.min(read_height);
         }
         raise_gap(&mut self.progress.gap, gaps[0], lane_height);
@@ -223,6 +273,7 @@ impl<'a> Update<'a> {
                 if run.summary.row_count == 0 {
                     run.file_digest = *file_digest;
                 }
+                self.index.record_file(id, *file_digest, request.time.height)?;
                 run.summary.name.text = name.text.clone().or(run.summary.name.text);
                 run.summary.is_repeat |= is_repeat;
             }
@@ -323,10 +374,11 @@ async fn join_feed(
             guard_keys: guards.map(|call| call.key).collect(),
             ..IndexedRequest::default()
         };
-        let mut add_call = |call: &KeyedCall, generated_key| {
+        let mut add_call = |key, call: &KeyedCall, generated_key| {
             let saved = SavedCall::new(time, request.id, call.clone());
-            let key = compute_call_key(call.content_digest);
-            indexed.calls.extend(saved.is_applied().then_some((key, (saved, generated_key))));
+            if saved.is_applied() || saved.outcomes.iter().any(|outcome| outcome.is_payment()) {
+                indexed.calls.push((key, (saved, generated_key)));
+            }
         };
         if let Some(run) = indexed.header.as_ref().and_then(Header::get_run) {
             for group in request.calls.chunk_by(|_, next| next.outcomes.is_empty()) {
@@ -339,13 +391,18 @@ async fn join_feed(
                 }
             }
         } else if indexed.header.is_some() {
-            add_call(&request.calls[0], None);
+            add_call(compute_call_key(request.calls[0].content_digest), &request.calls[0], None);
             indexed.transfers = feed.take_transfers(&request.calls[0], Source::Command).await?;
         }
-        for CheckedCall { call, source, attachment } in CheckedCall::decode_all(&request) {
-            if let Attachment::Command { generated_key: key @ Some(_), .. } = attachment {
-                add_call(&call, key);
-            }
+        for CheckedCall { call, alias, source, attachment } in CheckedCall::decode_all(&request) {
+            let generated_key = attachment.get_generated_key();
+            let by_contents = match source {
+                Source::Command => Some(compute_call_key(call.content_digest)),
+                Source::KeyedCommand => Some(compute_keyed_call_key(call.content_digest)),
+                _ => None,
+            };
+            let by_name = [call.key].into_iter().chain(alias).map(compute_name_key);
+            by_name.chain(by_contents).for_each(|key| add_call(key, &call, generated_key));
             for (offset, saved) in feed.take_transfers(&call, source).await?.into_iter().enumerate()
             {
                 let (key, id_kind) = attachment.find_id(offset).unzip();

@@ -77,6 +77,7 @@ impl Clerk<'_> {
                 (!is_new).then_some((Meaning::PaidCall, "advice for a command")),
             ];
             match self.select_advice(&refusal, true_meanings) {
+                Ok((Meaning::UnprunedCall, advice)) => flags = format!("{flags} {advice}"),
                 Ok((_, advice)) => flags = advice.replace(NEW_NAME, new_key),
                 Err(error) => return if is_new { Err(error) } else { Ok(()) },
             }

@@ -92,3 +92,44 @@ async fn file_of_rejected_rows_with_an_added_row_is_retried() {
         assert_eq!(host.submit_file("", &corrected).await.unwrap().0, expected);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn correction_in_a_file_of_rejected_rows_is_compared_with_the_rows_that_it_has_paid() {
+    let (host, command) = (Host::new(), " --allow-partial");
+    let text = format_file("0,4,1,Fee\n0,98,5,INV-2\n0,99,5,INV-2");
+    let (_, rejected) = host.submit_file("a --allow-partial", &text).await.unwrap();
+    let first = rejected.replace("0,98,5", "0,3,5");
+    assert_eq!(host.submit_file(command, &first).await.unwrap().0, 1);
+    let second = first.replace("0,99,5", "0,3,5");
+    assert!(host.submit_file(command, &second).await.unwrap_err().contains("rows resemble"));
+}
+
+#[tokio::test(start_paused = true)]
+async fn interrupted_file_of_corrected_equal_rows_is_finished_without_a_flag() {
+    let (host, rows) = (Host::new(), "0,99,5,INV-18\n".repeat(3000));
+    let text = format_file(&format!("0,4,1,Fee\n{rows}"));
+    let (_, rejected) = host.submit_file("a --allow-partial", &text).await.unwrap();
+    let corrected = rejected.replace("0,99,5", "0,3,5");
+    let wait_for_first_request = async {
+        while host.ledger.get_balance(3) == 0 {
+            tokio::time::sleep(Duration::from_millis(1)).await;
+        }
+    };
+    tokio::select! {
+        result = host.send_file("", &corrected) => panic!("not interrupted: {:?}", result.err()),
+        () = wait_for_first_request => host.ledger.drain_mempool().await,
+    }
+    assert!(host.ledger.get_balance(3) < 15_000);
+    Host::connect(&host.ledger).submit_file("", &corrected).await.unwrap();
+    assert_eq!(host.ledger.get_balance(3), 15_000);
+}
+
+#[tokio::test(start_paused = true)]
+async fn skip_paid_is_not_advised_if_a_paid_row_has_another_strict_id() {
+    for (id, is_advised) in [("rent_47", false), ("rent-47", true)] {
+        let host = Host::new();
+        host.expect_rows("a", &format!("0,3,900,,{id}"), Ok(1)).await;
+        let refusal = host.submit_file("a", &format_file("0,3,900,,rent_4711")).await.unwrap_err();
+        assert_eq!(refusal.contains("--skip-paid"), is_advised, "{refusal}");
+    }
+}

@@ -137,14 +137,15 @@ impl Host {
         };
         let (mut call, mut turn) = (Call::default(), Turn::default());
         file.rows().iter().for_each(|row| call.push_transfer(row.transfer, row.reference.clone()));
-        let key = silverbrook_types::KeyDigest(ledger.draw_bytes());
+        let key = u64::from_le_bytes(ledger.draw_bytes()).to_string().parse().unwrap();
         let payment = async {
             loop {
-                let check = check_keyed_file(ledger, index, &file, is_visible, false, turn);
+                let waivers = Waivers::default();
+                let check =
+                    check_keyed_file(ledger, index, (&file, &key), is_visible, waivers, turn);
                 let check = check.await.unwrap();
-                if !check.matches.is_empty() || check.gap.is_some() {
-                    return false;
-                } else if ledger.send_guarded_call(key, &call, &check.guard).await.is_some() {
+                let Ok(guard) = check.verdict else { return false };
+                if ledger.send_guarded_call(key.compute_digest(), &call, &guard).await.is_some() {
                     return true;
                 }
                 turn = check.turn;

@@ -6,6 +6,7 @@ use std::cell::RefCell;
 use std::rc::Rc;
 use std::time::Duration;
 
+use futures_util::future::{LocalBoxFuture, OptionFuture};
 use itertools::Itertools;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
@@ -57,6 +58,9 @@ struct LedgerState {
     mempool: Vec<(Instant, Request)>,
     /// It answers searches, and reports the pruned heights as a gap, like one that was wiped.
     has_own_validator: bool,
+    /// Reads of the lane `rows` end here until a height is confirmed.
+    lagging_height: Option<Height>,
+    search_hook: Option<LocalBoxFuture<'static, ()>>,
     stall_end: Instant,
     next_delay: Option<Duration>,
     /// Added to the delay of each request of a run.
@@ -91,7 +95,9 @@ impl MockLedger {
             restart_height: None,
             mempool: Vec::new(),
             has_own_validator: seed.is_multiple_of(2),
+            lagging_height: None,
             stall_end: Instant::now(),
+            search_hook: None,
             next_delay: None,
             run_delay: Duration::ZERO,
             account_read_count: 0,
@@ -199,6 +205,17 @@ impl MockLedger {
         }
     }
 
+    /// The validator that answers reads gets none of the payments that programs make from now on.
+    pub fn start_lagging(&self) {
+        let height = self.get_height();
+        self.state.borrow_mut().lagging_height = Some(height);
+    }
+
+    /// Runs `hook` during the next search of the member's validator.
+    pub fn set_search_hook(&self, hook: impl Future<Output = ()> + 'static) {
+        self.state.borrow_mut().search_hook = Some(Box::pin(hook));
+    }
+
     pub fn remove_bug(&self) {
         self.state.borrow_mut().bug = None;
     }
@@ -258,8 +275,13 @@ impl Ledger for MockLedger {
         self.state.borrow().get_time_ms() + lifetime.as_millis() as u64
     }
 
-    fn convert_unix_ms(&self, unix_ms: u64) -> u64 {
-        unix_ms
+    fn get_clock(&self) -> LedgerClock {
+        LedgerClock::default()
+    }
+
+    async fn confirm_height(&self) -> Result<(), ClientError> {
+        self.state.borrow_mut().lagging_height = None;
+        Ok(())
     }
 
     fn get_epoch(&self) -> EpochId {
@@ -293,7 +315,10 @@ impl Ledger for MockLedger {
             self.delay_response().await;
             return Ok(self.state.borrow_mut().read_page(|state| &state.keys, after, usize::MAX));
         }
-        let page = self.state.borrow_mut().read_page(|state| &state.lane, after, usize::MAX);
+        let mut page = self.state.borrow_mut().read_page(|state| &state.lane, after, usize::MAX);
+        if let Some(height) = self.state.borrow().lagging_height.filter(|_| wait.is_zero()) {
+            page.end.height = height;
+        }
         self.delay_response().await;
         Ok(page)
     }
@@ -317,6 +342,8 @@ impl Ledger for MockLedger {
     }
 
     async fn find_payments(&self, search: &PaymentSearch) -> Result<PaymentMatches, ClientError> {
+        let hook = self.state.borrow_mut().search_hook.take();
+        OptionFuture::from(hook).await;
         self.delay_response().await;
         let state = self.state.borrow();
         if !state.has_own_validator || state.bug == Some(PlantedBug::IgnoresPrograms) {

@@ -2,8 +2,10 @@
 
 mod advice;
 mod corrections;
+mod coverage;
 mod generated_keys;
 mod host;
+mod integrity;
 mod invoices;
 mod ledger;
 mod matching;

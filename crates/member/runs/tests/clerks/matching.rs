@@ -193,3 +193,22 @@ async fn rows_with_one_payee_and_amount_are_not_compared_pairwise() {
     assert!(host.post_file(&format_file(&format_rows(20)), &is_visible).await);
     assert_eq!(comparison_count.get(), ROW_COUNT);
 }
+
+#[tokio::test(start_paused = true)]
+async fn reference_matches_what_a_file_makes_of_it_but_no_other_command() {
+    let references = [("4711.00", "4711.00"), ("4711,0", "4711"), (" A ", "A"), ("'=1", "'=1")];
+    for (seed, (reference, cell)) in [0, 1].into_iter().cartesian_product(references) {
+        let (call, row) = (create_call(0, 3, 5, reference), format!("0,3,6,{cell},a_1"));
+        let [program, command, file] =
+            [(); 3].map(|()| Host::connect(&MockLedger::new(seed, None)));
+        program.ledger.execute_call(call.clone());
+        command.send_transfer(&call, Some("k")).await.unwrap();
+        for (host, other_reference) in [(program, reference.trim()), (command, cell)] {
+            host.expect_rows("a", &row, Err("has the payee and reference of")).await;
+            let result = host.send_transfer(&create_call(0, 3, 7, other_reference), None).await;
+            assert_eq!(result.is_ok(), other_reference != reference, "{other_reference}");
+        }
+        file.expect_rows("a", &row, Ok(1)).await;
+        assert!(file.send_transfer(&call, Some("k")).await.unwrap_err().contains("resembles"));
+    }
+}

@@ -33,7 +33,7 @@ async fn payment_in_no_lane_is_not_taken_for_one_with_another_key() {
     let host = Host::new();
     let calls = [(3, "INV-17"), (4, "")].map(|(to, reference)| create_call(0, to, 5, reference));
     calls.iter().for_each(|call| host.ledger.execute_call(call.clone()));
-    assert_eq!(host.send_transfer(&calls[0], Some("a")).await, Ok(true));
+    assert_eq!(host.send_transfer(&calls[0], Some("k")).await, Ok(true));
     host.expect_rows("a --dry-run", "0,4,5,,a_1", Ok(0)).await;
     calls.iter().for_each(|call| host.ledger.execute_keyless_call(call.clone()));
     assert!(host.send_transfer(&calls[0], Some("b")).await.unwrap_err().contains("resembles"));
@@ -161,7 +161,7 @@ async fn uuids_with_one_first_id_name_two_runs() {
             host.expect_rows(&format!("{name} --repeat"), "0,3,5", Ok(expected_count)).await;
         }
     }
-    let runs = host.index.list_runs().unwrap();
+    let runs = host.index.list_runs(&host.ledger).await.unwrap().runs;
     assert_eq!(runs.iter().map(|run| run.name.to_string()).collect_vec(), names);
 }
 

@@ -114,7 +114,9 @@ async fn gap_is_read_once_a_validator_has_it_again() {
     other.expect_rows("mar", "0,3,6,INV-9", Err("by the run feb")).await;
     other.expect_rows("mar", "0,3,6,INV-10", Ok(1)).await;
     assert_eq!(
-        Vec::from_iter(other.index.list_runs().unwrap().iter().map(|it| it.amount)),
+        Vec::from_iter(
+            other.index.list_runs(&host.ledger).await.unwrap().runs.iter().map(|it| it.amount)
+        ),
         [4, 5, 6]
     );
 }

@@ -93,7 +93,7 @@ impl Report<'_> {
         let (skipped_count, _) = self.sum_rows(|state| state.get_payer() == Some(Payer::Other));
         let earlier_times_ms = self.result.rows.iter().filter_map(|state| match state {
             RowState::Saved { payer: Payer::ThisRun | Payer::Other, time, .. } => {
-                Some(time.timestamp_ms)
+                Some(self.result.clock.to_unix_ms(time.timestamp_ms))
             }
             _ => None,
         });
@@ -171,7 +171,12 @@ impl Report<'_> {
             };
             RowReport { status, outcome: state.get_outcome(), is_payment, position }
         });
-        self.file.write_report(get_payment_column(self.is_dry_run), reports, file)
+        self.file.write_report(
+            get_payment_column(self.is_dry_run),
+            &self.result.clock,
+            reports,
+            file,
+        )
     }
 }
 

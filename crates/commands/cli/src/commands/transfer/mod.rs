@@ -12,7 +12,7 @@ use serde_json::{Value, json};
 use silverbrook_api::Cursor;
 use silverbrook_client::{
     DEFAULT_EXPIRY, PredictedTransfer, Prediction, ProofFile, RequestSigner, Rfc3339Time,
-    VerifiedClaim, get_unix_time_ms,
+    VerifiedClaim,
 };
 use silverbrook_runs::{
     CallChecker, CallEnd, CallOptions, ClientLedger, ConcurrentPayments, Doubt, Ledger, RunError,
@@ -163,7 +163,9 @@ impl SubmissionArguments {
             "status": "unknown", "height": null, "index": null, "member": signer.member(), "request_id": null,
         });
         if let Some(saved) = interrupted.filter(|_| !self.repeat) {
-            return Err(convert_error(Doubt::from_unreported_call(&saved, &call, None).into()));
+            return Err(convert_error(
+                Doubt::from_unreported_call(index, &saved, &call, None).into(),
+            ));
         }
         let options = self.create_options();
         result["key"] = options.key.as_str().into();
@@ -342,20 +344,13 @@ impl SubmissionArguments {
         file.commit_bytes(&ProofFile::from_call(client.epochs(), &call).encode())
     }
 
-    /// A UUIDv7 dates its payment, so older pruned history cannot hold it.
     fn create_options(&self) -> CallOptions {
-        let key_time_ms = self.key.as_ref().and_then(IdempotencyKey::get_time_ms);
-        let created_ms = key_time_ms.filter(|&time_ms| time_ms <= get_unix_time_ms()).unwrap_or(0);
         CallOptions {
             key: self.key.clone().unwrap_or_else(generate_key),
             is_repeat: self.repeat,
             refuses_once: self.refuses_once,
             deadline_ms: self.deadline.map(Rfc3339Time::to_unix_ms),
-            earliest_payment_ms: if self.retention.ignore_pruned_keys {
-                u64::MAX
-            } else {
-                created_ms
-            },
+            earliest_payment_ms: if self.retention.ignore_pruned_keys { u64::MAX } else { 0 },
         }
     }
 

@@ -61,3 +61,26 @@ fn index_of_version_4_learns_which_keyed_payments_were_rows_of_a_gateway() {
     workspace.write_file("rows.csv", file);
     workspace.expect_error(2, SUBMIT, "by a gateway's file");
 }
+
+#[test]
+fn repeat_pays_no_id_of_a_linked_group_of_version_4() {
+    let (_machine, fixtures) = (lock_machine(), Fixtures::copy_version(4));
+    let (_devnet, workspace) = (fixtures.resume_ledger(), &fixtures.workspace);
+    for id in ["Zähler 2", "zähler 1"] {
+        workspace.write_file("rows.csv", format!("from,to,amount,id\n0,2,999,{id}\n"));
+        workspace.expect_error(2, &format!("{SUBMIT} --repeat"), "no flag pays an id twice");
+    }
+}
+
+#[test]
+fn run_of_release_1_is_refused_on_a_host_without_its_journal() {
+    let (_machine, fixtures) = (lock_machine(), Fixtures::copy());
+    let (_devnet, workspace) = (fixtures.resume_ledger(), &fixtures.workspace);
+    let flags = workspace.expect_advice(super::SUBMIT, "retry");
+    std::fs::remove_dir_all(workspace.get_path("net/payment-index")).unwrap();
+    workspace.write_file("rows.csv", workspace.read_file("payments.csv"));
+    let retry = format!("{SUBMIT} {flags} --repeat --allow-partial");
+    workspace.expect_error(2, &retry, "release 1 began this run");
+    let result = workspace.expect_json(1, &format!("{retry} --journal payments.csv.journal"));
+    assert_eq!(result["paid_now"], 0);
+}

@@ -33,7 +33,7 @@ fn run_ahead_and_repair(workspace: &Workspace, devnet: &Devnet, lead: &str) -> [
 }
 
 #[test]
-#[ignore = "known failure: the 65 days of rule 3 include the time by which the ledger ran ahead"]
+#[ignore = "needs libfaketime"]
 fn file_that_was_paid_before_a_time_repair_is_refused_after_it() {
     let (_machine, workspace) = (lock_machine(), Workspace::new());
     let devnet = workspace.start_devnet("--accounts 8");
@@ -44,7 +44,7 @@ fn file_that_was_paid_before_a_time_repair_is_refused_after_it() {
 }
 
 #[test]
-#[ignore = "known failure: reports and `runs` print header timestamps, which stay ahead after a repair"]
+#[ignore = "needs libfaketime"]
 fn report_and_runs_give_the_unix_time_of_a_payment_after_a_time_repair() {
     let (_machine, workspace) = (lock_machine(), Workspace::new());
     let devnet = workspace.start_devnet("--accounts 8");

@@ -2,6 +2,7 @@
 
 mod closed_payee;
 mod concurrent;
+pub mod duplicates;
 mod file_layout;
 mod proxy;
 mod rejected_file;

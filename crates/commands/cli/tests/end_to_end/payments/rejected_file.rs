@@ -4,7 +4,6 @@ use silverbrook_runs::{ControlTotals, PaymentFile};
 use silverbrook_types::Outcome;
 
 #[test]
-#[ignore = "known failure: a reference that was given as a text formula is written without it"]
 fn rejected_row_keeps_a_reference_that_resembles_a_number() {
     let parse_file = |bytes: &[u8]| PaymentFile::parse(bytes, ControlTotals::default()).unwrap();
     for reference in ["4711.00", "2027.0", "1E+5"] {

@@ -1,6 +1,7 @@
 //! A ledger that an earlier release left with unfinalized heights continues under this release.
 
 mod agreed_time;
+mod duplicates;
 mod old_gateways;
 mod old_release;
 mod stored_state;

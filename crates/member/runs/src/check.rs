@@ -1,0 +1,262 @@
+//! Decides whether payments may be sent. `submit`, `transfer`, `open-account`, `grant` and the gateway's files
+//! all ask [`PaymentCheck::check_payments`].
+//!
+//! A check reads one snapshot of the index, on one timeline, and the payments of programs through the same
+//! height. It refuses if a rule that applies needs history that these lack:
+//!
+//! | Rule | Needs | Waived by |
+//! | --- | --- | --- |
+//! | A name or key is not that of another way to pay | Checked payments since it can exist | Nothing |
+//! | 1: the id | All checked payments | Nothing |
+//! | 2: the payee and reference | All payments, through a confirmed height | `is_repeat` |
+//! | 3: the payee and amount | For a command, the checked payments of 65 days; for a file, as rule 2 | `is_repeat` |
+//!
+//! Only `earliest_payment_ms` waives missing history. The payment lock makes the ledger refuse a request whose
+//! check has missed a checked payment. A program takes no lock, so its payments need the confirmed height.
+
+use silverbrook_submitter::IdempotencyKey;
+use silverbrook_types::Transfer;
+
+use crate::call::{has_reference, parse_generated_key};
+use crate::error::Result;
+use crate::index::IndexVersion;
+use crate::matching::{Match, Matcher, compute_amount_start_ms};
+use crate::name::list_run_names;
+use crate::payment::Payment;
+use crate::programs::ProgramPayments;
+use crate::record::SavedTransfer;
+use crate::{Index, Ledger, LedgerTime, PaymentFile, RunName, RunSummary, SavedCall, Turn};
+
+/// A UUIDv7 may be this much later than its first use, because its host's clock was ahead.
+const MAX_KEY_LEAD_MS: u64 = 86_400_000;
+
+/// What the user asserts about the payments.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Waivers {
+    /// They differ from every earlier payment that has another id, or none.
+    pub is_repeat: bool,
+    /// None was paid before this Unix time, so pruned history before it is irrelevant.
+    pub earliest_payment_ms: u64,
+}
+
+/// Under what the ledger would record the payments.
+#[derive(Clone, Copy)]
+pub(crate) enum Identity<'a> {
+    /// `is_new` is set if this command has generated the name.
+    Run { name: &'a RunName, is_new: bool },
+    /// The lane `keys` does not have it, or its saved result decides instead.
+    Key(&'a IdempotencyKey),
+}
+
+pub(crate) enum Verdict {
+    /// Only these rows match earlier payments. Without any, all may be sent.
+    Compared(Vec<Match>),
+    UsedName(NameUse),
+    /// The history through this time is missing, and may hold a match. With the matches in the rest.
+    Uncovered(LedgerTime, Vec<Match>),
+}
+
+/// The payment that has a run's name as its key, or the reverse.
+pub(crate) enum NameUse {
+    Call(SavedCall),
+    Run(RunSummary),
+    /// Release 1 began the run, and only its journal shows which payments are rows of it.
+    Release1Run,
+}
+
+/// Compares the rows of one file or call with a view of the member's payments.
+pub(crate) struct PaymentCheck<'a> {
+    file: &'a PaymentFile,
+    waivers: Waivers,
+    /// The view ends here.
+    pub time: LedgerTime,
+    /// `None` before the first update.
+    version: Option<IndexVersion>,
+    pub programs: ProgramPayments<'a>,
+    /// Whether the client's verified height includes every payment that was saved before the caller's began.
+    pub is_confirmed: bool,
+    /// Leaves out the payments of programs, and so needs no quorum, until a row turns out to be unpaid.
+    pub expects_paid_rows: bool,
+}
+
+impl<'a> PaymentCheck<'a> {
+    /// Only the transfers that `is_visible` accepts can match.
+    pub fn new(
+        file: &'a PaymentFile,
+        is_visible: &'a dyn Fn(&Transfer) -> bool,
+        waivers: Waivers,
+    ) -> Self {
+        Self {
+            file,
+            waivers,
+            time: LedgerTime::default(),
+            version: None,
+            programs: ProgramPayments::new(file, is_visible),
+            is_confirmed: false,
+            expects_paid_rows: false,
+        }
+    }
+
+    /// Waits for `turn`, and extends the view to the latest height. Returns whether it was built anew, or has
+    /// gained a program's payment that may match.
+    pub async fn update_view(
+        &mut self,
+        ledger: &impl Ledger,
+        index: &Index,
+        turn: &mut Turn,
+    ) -> Result<bool> {
+        let searches_programs = self.is_compared_with_programs() && !self.expects_paid_rows;
+        let mut has_changed = self.version.is_none();
+        loop {
+            if searches_programs && !self.is_confirmed {
+                ledger.confirm_height().await?;
+                self.is_confirmed = true;
+            }
+            let (time, version) = turn.wait_for_lock(ledger, index, self.version.is_none()).await?;
+            self.time = time;
+            match self.version.replace(version) {
+                Some(previous) if previous == version => {}
+                Some(_) => {
+                    self.programs.clear_payments();
+                    (self.is_confirmed, has_changed) = (false, true);
+                    continue;
+                }
+                None => {
+                    // Until a time repair, the ledger's time may be far ahead of this host's.
+                    let now_ms = time.timestamp_ms.min(ledger.get_time_ms());
+                    self.programs.amount_start_ms =
+                        compute_amount_start_ms(&ledger.get_clock(), now_ms);
+                }
+            }
+            if searches_programs {
+                has_changed |= self.programs.read_new_payments(ledger, index, time.height).await?;
+            }
+            if ledger.get_epoch() == version.epoch {
+                return Ok(has_changed);
+            }
+        }
+    }
+
+    /// Gives `read` one snapshot of the view. `None` if another command has deleted heights from the index since
+    /// the last update.
+    pub fn read_view<T>(
+        &self,
+        index: &Index,
+        read: impl FnOnce() -> Result<T>,
+    ) -> Result<Option<T>> {
+        self.version.map_or(Ok(None), |version| index.read_version(version, read))
+    }
+
+    /// For `payments` of the file, which `identity` has not paid. `None` if the view must be updated first.
+    pub fn check_payments(
+        &self,
+        index: &Index,
+        identity: Identity,
+        payments: &[&Payment],
+    ) -> Result<Option<Verdict>> {
+        if self.expects_paid_rows {
+            return Ok(None);
+        }
+        let run = if let Identity::Run { name, .. } = identity { Some(name.id) } else { None };
+        let is_included = &|saved: &SavedTransfer| {
+            (run.is_none() || saved.get_run() != run) && self.programs.is_comparable(saved)
+        };
+        self.read_view(index, || {
+            if let Some(name_use) = self.find_name_use(index, identity)? {
+                return Ok(Verdict::UsedName(name_use));
+            }
+            let matches = self.create_matcher(index, is_included).find_matches(payments)?;
+            Ok(match self.find_gap(index, identity, payments)? {
+                Some(gap) => Verdict::Uncovered(gap, matches),
+                None => Verdict::Compared(matches),
+            })
+        })
+    }
+
+    pub fn create_matcher<'b>(
+        &'b self,
+        index: &'b Index,
+        is_included: &'b dyn Fn(&SavedTransfer) -> bool,
+    ) -> Matcher<'b> {
+        Matcher {
+            file: self.file,
+            index: Some(index),
+            others: &self.programs.found,
+            is_included,
+            is_repeat: self.waivers.is_repeat,
+            amount_start_ms: self.programs.amount_start_ms,
+        }
+    }
+
+    /// A command without a reference matches only rows, which the index has.
+    fn is_compared_with_programs(&self) -> bool {
+        !self.waivers.is_repeat && (self.file.call_class.is_none() || has_reference(self.file))
+    }
+
+    fn find_name_use(&self, index: &Index, identity: Identity) -> Result<Option<NameUse>> {
+        match identity {
+            Identity::Run { is_new: true, .. } => {}
+            Identity::Run { name, .. } => {
+                // A file of rejected rows holds none of the rows that were paid before it was written.
+                if name.text.is_none()
+                    && self.file.get_source_run().is_none()
+                    && index.lacks_release_1_journal(name.id)?
+                {
+                    return Ok(Some(NameUse::Release1Run));
+                }
+                // An earlier release has let a run and a key share a name, and that run may go on.
+                if index.read_run(name.id)?.summary.row_count == 0 {
+                    return Ok(index.find_named_call(name)?.map(NameUse::Call));
+                }
+            }
+            Identity::Key(key) => {
+                for name in list_run_names(key) {
+                    let summary = index.read_run(index.resolve_name(&name)?.id)?.summary;
+                    if summary.row_count > 0 {
+                        return Ok(Some(NameUse::Run(summary)));
+                    }
+                }
+            }
+        }
+        Ok(None)
+    }
+
+    /// The end of the missing history that a rule needs.
+    fn find_gap(
+        &self,
+        index: &Index,
+        identity: Identity,
+        payments: &[&Payment],
+    ) -> Result<Option<LedgerTime>> {
+        let rules_start_ms =
+            if self.is_compared_with_programs() || payments.iter().any(|it| it.has_row_ids()) {
+                0
+            } else if self.waivers.is_repeat || payments.is_empty() {
+                u64::MAX
+            } else {
+                self.programs.amount_start_ms
+            };
+        let get_start_ms = |key: Option<&IdempotencyKey>| {
+            let time_ms = key.and_then(IdempotencyKey::get_time_ms);
+            let time_ms = time_ms.map_or(0, |time_ms| time_ms.saturating_sub(MAX_KEY_LEAD_MS));
+            // A time in the future is a hash in the layout of a UUIDv7.
+            if time_ms <= index.convert_timestamp_ms(self.time.timestamp_ms) { time_ms } else { 0 }
+        };
+        // A run needs its own rows, and an unnamed repeat those of the last one.
+        let (runs_start_ms, calls_start_ms) = match identity {
+            Identity::Run { is_new: true, .. } => (0, u64::MAX),
+            Identity::Run { name, .. } => (0, get_start_ms(name.to_key().as_ref())),
+            Identity::Key(key) if parse_generated_key(key).is_some() => (u64::MAX, u64::MAX),
+            Identity::Key(key) => (get_start_ms(Some(key)), u64::MAX),
+        };
+        let gaps = [
+            (index.find_uncovered_gap()?, runs_start_ms),
+            (index.find_gap()?, rules_start_ms.min(calls_start_ms)),
+            (self.programs.gap, 0),
+        ];
+        let needed_gaps = gaps.into_iter().filter_map(|(gap, start_ms)| {
+            gap.filter(|gap| gap.timestamp_ms >= start_ms.max(self.waivers.earliest_payment_ms))
+        });
+        Ok(needed_gaps.max_by_key(|gap| gap.height))
+    }
+}

@@ -1,0 +1,78 @@
+//! A check refuses what its view does not cover, and no flag but `--ignore-pruned-keys` waives that.
+
+use std::time::Duration;
+
+use silverbrook_runs::Index;
+use tokio::time::sleep;
+
+use crate::host::{Host, create_call, format_file};
+use crate::ledger::{DAY, MockLedger};
+
+const PRUNED: Result<usize, &str> = Err("the validators pruned");
+
+#[tokio::test(start_paused = true)]
+async fn repeat_needs_the_pruned_payments_of_a_gateway_for_an_id_or_a_name() {
+    // With this seed, the ledger has rules version 1, under which only the lane `keys` has the file.
+    let host = Host::connect(&MockLedger::new(2, None));
+    assert!(host.post_file(&format_file("0,3,5,INV-5,invoice_5"), &|_| true).await);
+    sleep(2 * DAY).await;
+    host.ledger.prune_history(DAY);
+    let other = Host::connect(&host.ledger);
+    other.expect_rows(" --repeat", "0,3,5,INV-5,invoice_5", PRUNED).await;
+    other.expect_rows("a --repeat", "0,3,5,INV-5", PRUNED).await;
+    other.expect_rows(" --repeat", "0,3,5,INV-5", Ok(1)).await;
+    other.expect_rows("a --repeat --ignore-pruned-keys", "0,4,5,INV-6,invoice_6", Ok(1)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn command_without_a_reference_needs_the_pruned_rows_of_65_days() {
+    let (host, call) = (Host::new(), create_call(0, 3, 5, ""));
+    host.expect_rows("a", "0,3,5", Ok(1)).await;
+    for (day_count, is_paid) in [(2, false), (64, true)] {
+        sleep(day_count * DAY).await;
+        host.ledger.prune_history(DAY);
+        host.pay_with_key(8, 1, "");
+        let result = Host::connect(&host.ledger).send_transfer(&call, None).await;
+        assert_eq!(result.is_ok(), is_paid, "{result:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn check_sees_a_payment_of_a_program_that_its_validator_lacks_at_first() {
+    for is_file in [false, true] {
+        let host = Host::new();
+        host.ledger.start_lagging();
+        host.pay_with_key(3, 5, "INV-10");
+        let result = match is_file {
+            true => host.submit_file("", &format_file("0,3,5,INV-10")).await.map(drop),
+            false => host.send_transfer(&create_call(0, 3, 5, "INV-10"), None).await.map(drop),
+        };
+        assert_eq!(host.ledger.get_balance(3), 5, "{result:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn run_is_not_planned_on_an_index_that_another_command_has_begun_to_repair() {
+    let mut interrupted_count = 0;
+    // The other command is killed at each point of its repair.
+    for lifetime_ms in (0..400).step_by(10) {
+        let (directory, ledger) = (tempfile::tempdir().unwrap(), MockLedger::new(0, None));
+        Host::connect(&ledger).expect_rows("a", "0,3,5,INV-1,a_1", Ok(1)).await;
+        sleep(2 * DAY).await;
+        ledger.prune_history(DAY);
+        let open_index = || Index::open(&directory.path().join(Index::FILE_NAME), DAY).unwrap();
+        let (other_ledger, other_index) = (ledger.clone(), open_index());
+        let (sender, receiver) = std::sync::mpsc::channel();
+        ledger.set_search_hook(async move {
+            other_ledger.restore_history();
+            let repair = other_index.synchronize_payments(&other_ledger);
+            let result = tokio::time::timeout(Duration::from_millis(lifetime_ms), repair).await;
+            sender.send(result.is_err()).unwrap();
+        });
+        let host = Host { ledger: ledger.clone(), index: open_index() };
+        let result = host.submit_file("a", &format_file("0,3,5,INV-1,a_1")).await;
+        assert_eq!(ledger.get_balance(3), 5, "killed after {lifetime_ms} ms: {result:?}");
+        interrupted_count += usize::from(receiver.try_recv().unwrap());
+    }
+    assert!((1..40).contains(&interrupted_count), "{interrupted_count}");
+}
