@@ -4,6 +4,6 @@
 
 **Cause.** The search for the header reads lines instead of CSV records.
 
-**Fix.** Open.
+**Fix.** Each candidate is read as one record from the start of its line. A header whose quoted name contains rows is refused.
 
 **Test:** `payments::file_layout::header_cell_with_a_line_break_is_one_column`.

@@ -4,6 +4,6 @@
 
 **Cause.** The file has the bare text, which the reader takes for a spreadsheet's number.
 
-**Fix.** Open.
+**Fix.** A reference that the reader would change is written as a text formula. One that also needs an apostrophe keeps only that, and may lose spaces around it.
 
 **Test:** `payments::rejected_file::rejected_row_keeps_a_reference_that_resembles_a_number`.

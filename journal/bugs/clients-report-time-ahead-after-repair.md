@@ -4,6 +4,6 @@
 
 **Cause.** They format header timestamps without converting them to Unix time.
 
-**Fix.** Open.
+**Fix.** Each of them converts with the ledger's clock.
 
 **Test:** `epochs::time_repair_payments::report_and_runs_give_the_unix_time_of_a_payment_after_a_time_repair`.

@@ -4,6 +4,6 @@
 
 **Cause.** Rule 3 measures its 65 days in header timestamps, which stay ahead after a repair.
 
-**Fix.** Open.
+**Fix.** The window's start is computed in Unix time, from the earlier of the ledger's and the host's time, and converted back to a timestamp.
 
 **Test:** `epochs::time_repair_payments::file_that_was_paid_before_a_time_repair_is_refused_after_it`.

@@ -4,6 +4,6 @@
 
 **Cause.** A prefix of a strict id is often another strict id, and no rule compares two of those.
 
-**Fix.** Open.
+**Fix.** If a paid row is in the file under another strict id, the refusal says so, and does not advise `--skip-paid`. The cut file itself is still paid: it is also a valid file without a final line ending, and reaches the right payee with the right amount. A new name with that flag pays the row again, since two strict ids are two payments.
 
-**Test:** `payments::file_layout::file_that_ends_inside_an_id_is_refused_despite_its_control_totals`.
+**Test:** `corrections::skip_paid_is_not_advised_if_a_paid_row_has_another_strict_id`.
