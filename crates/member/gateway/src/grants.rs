@@ -102,7 +102,7 @@ pub async fn create_grant(
     if caller.token.check_call(&call).is_ok() {
         Box::pin(check_parties(&gateway, &caller, &call, terms)).await?;
     }
-    caller.log_call(&gateway, CallEvent::CreateGrant(&body))?;
+    caller.log_call(&gateway, CallEvent::CreateGrant(&body)).await?;
     caller.submit_call(&gateway, call, body.deadline, query).await
 }
 
@@ -141,7 +141,7 @@ pub async fn end_grant(
     Query(query): Query<WaitQuery>,
     _: EmptyBody,
 ) -> Saved {
-    caller.log_call(&gateway, CallEvent::EndGrant { grant_id })?;
+    caller.log_call(&gateway, CallEvent::EndGrant { grant_id }).await?;
     let call = Call { operations: vec![Operation::EndGrant(grant_id)], ..Call::default() };
     caller.submit_call(&gateway, call, None, query).await
 }

@@ -37,6 +37,11 @@ pub struct HeightFloor {
 }
 
 impl HeightFloor {
+    /// Whether the caller has given a `min_height` that an answer of `height` meets.
+    pub fn is_met_by(self, height: Height) -> bool {
+        self.min_height.is_some_and(|min_height| min_height <= height)
+    }
+
     /// Unless the caller gave `min_height`, raises the verified height to that of every result that any
     /// gateway has returned. A route calls it before it reads the latest state.
     pub async fn confirm_latest_height(self, gateway: &Gateway) -> Result<(), Problem> {

@@ -53,7 +53,7 @@ pub fn log_result_later(gateway: &Gateway, name: &str, key: IdempotencyKey) {
             let result =
                 convert_status(&shared, status).map(|record| SavedSubmission::from(&*record));
             let event = result.as_ref().map_or_else(CallEvent::Error, CallEvent::Saved);
-            log.append_event(&token.name, key.as_str(), event);
+            log.append_event(&token.name, key.as_str(), event).await;
         }
     };
     if gateway.call_log.is_some() {

@@ -14,6 +14,7 @@ mod grants;
 mod height_floor;
 mod keys;
 mod late_results;
+mod log_file;
 mod log_space;
 mod monitoring;
 mod open_calls;

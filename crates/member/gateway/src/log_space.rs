@@ -33,6 +33,11 @@ impl DiskUsage {
         let free_bytes = block_count.saturating_mul(statistics.f_frsize);
         Some(Self { inode: metadata.ino(), file_bytes: metadata.len(), free_bytes })
     }
+
+    /// How much of the file's end lies in the reserve, if only the file has used that.
+    pub fn count_reserve_bytes(self) -> u64 {
+        RESERVE_BYTES.saturating_sub(self.free_bytes).min(self.file_bytes)
+    }
 }
 
 impl LogSpace {

@@ -126,7 +126,7 @@ pub async fn submit_run(
     let list =
         TransferList { transfers: file.rows().iter().map(Into::into).collect(), deadline: None };
     if !query.dry_run {
-        caller.log_call(&gateway, CallEvent::Transfers { transfers: &list.transfers })?;
+        caller.log_call(&gateway, CallEvent::Transfers { transfers: &list.transfers }).await?;
     }
     let start = Instant::now();
     let run = Arc::new(Run {

@@ -74,7 +74,11 @@ impl GatewayState {
             DataDirectory::open(&config.data_dir, client.genesis(), member, config.is_first_start)?;
         // It stores the known tokens, which needs the lock on the data directory.
         tokens.reload_file();
-        let call_log = config.call_log_file.clone().map(CallLog::open).transpose()?;
+        let call_log = config
+            .call_log_file
+            .clone()
+            .map(|path| CallLog::open(path, tokens.list_paying_names().len() > 1));
+        let call_log = call_log.transpose()?;
         let release1_store = release1_store.map(Arc::new);
         let submitter_config = SubmitterConfig {
             policy: Some(tokens.clone()),
@@ -131,7 +135,7 @@ impl GatewayState {
                 block_in_place(|| {
                     self.tokens.reload_file();
                     let is_shared = self.tokens.list_paying_names().len() > 1;
-                    self.call_log.iter().for_each(|log| log.reopen_file(is_shared));
+                    self.call_log.iter().for_each(|log| log.set_shared(is_shared));
                     certificate.into_iter().for_each(CertificateLoader::reload_files);
                 });
                 let readiness = self.check_readiness();

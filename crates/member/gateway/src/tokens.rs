@@ -21,6 +21,7 @@ use utoipa::ToSchema;
 
 use crate::GatewayError;
 use crate::compatibility::KnownTokens;
+use crate::height_floor::HeightFloor;
 use crate::reads::READ_TIMEOUT;
 use crate::settlement::DRY_RUN_PATH;
 use crate::state::Gateway;
@@ -76,6 +77,7 @@ pub(crate) struct TokenDescription {
 pub(crate) async fn get_token(
     State(gateway): State<Gateway>,
     Extension(token): Extension<Arc<Token>>,
+    Extension(floor): Extension<HeightFloor>,
     _: Query<EmptyQuery>,
 ) -> Result<Json<TokenDescription>, Problem> {
     let Permissions {
@@ -89,7 +91,10 @@ pub(crate) async fn get_token(
     } = token.permissions.clone();
     let mut remaining_daily_amount = max_daily_amount;
     if let Some(Amount(remaining)) = &mut remaining_daily_amount {
-        let spent = gateway.submitter.read_spending(token.owner, READ_TIMEOUT).await;
+        let spent = match floor.is_met_by(gateway.submitter.get_status().height) {
+            true => gateway.submitter.read_cached_spending(token.owner),
+            false => gateway.submitter.read_spending(token.owner, READ_TIMEOUT).await,
+        };
         *remaining = remaining.saturating_sub(spent.map_err(GatewayError::from)?.0);
     }
     let name = token.name.clone();

@@ -69,7 +69,7 @@ pub async fn submit_transfers(
         body.map_err(|rejection| Problem::new(ErrorCode::Malformed, rejection.body_text()))?;
     let has_zero = list.transfers.iter().any(|transfer| transfer.amount == Amount(0));
     let posted_call = has_zero.then(|| Call::from(list.clone()));
-    caller.log_call(&gateway, CallEvent::Transfers { transfers: &list.transfers })?;
+    caller.log_call(&gateway, CallEvent::Transfers { transfers: &list.transfers }).await?;
     let (deadline, mut call) = (list.deadline, Call::from(list));
     let zero_legs = ZeroLegs::remove_from(&mut call);
     match (caller.submit_call(&gateway, call, deadline, query).await, posted_call) {
@@ -100,7 +100,7 @@ pub async fn open_account(
         let skip = gateway.submitter.skip_retired_accounts(READ_TIMEOUT);
         skip.await.map_err(describe_client_error)?;
     }
-    caller.log_call(&gateway, CallEvent::OpenAccount)?;
+    caller.log_call(&gateway, CallEvent::OpenAccount).await?;
     caller.submit_call(&gateway, call, None, query).await
 }
 
@@ -190,15 +190,16 @@ impl Caller {
     pub async fn log_result(&self, gateway: &Gateway, result: Result<&SavedSubmission, &Problem>) {
         if let Some(log) = self.get_call_log(gateway) {
             let event = result.map_or_else(CallEvent::Error, CallEvent::Saved);
-            log.queue_event(&self.token.name, self.key.as_str(), event);
-            log.flush_queue().await;
+            log.append_event(&self.token.name, self.key.as_str(), event).await;
         }
     }
 
-    pub fn log_call(&self, gateway: &Gateway, event: CallEvent<'_>) -> Result<(), Problem> {
+    pub async fn log_call(&self, gateway: &Gateway, event: CallEvent<'_>) -> Result<(), Problem> {
         let Some(log) = self.get_call_log(gateway) else { return Ok(()) };
-        let result =
-            log.append_call(&self.token.name, self.key.as_str(), event).map_err(Problem::from);
+        let result = log
+            .append_call(&self.token.name, self.key.as_str(), event)
+            .await
+            .map_err(Problem::from);
         result
             .map(|()| gateway.late_results.cancel_task(self.token.owner, &self.key))
             .map(|was_waiting| self.has_earlier_call.store(was_waiting, Ordering::Relaxed))

@@ -470,6 +470,11 @@ impl Submitter {
     pub async fn read_spending(&self, owner: Owner, timeout: Duration) -> Result<Amount> {
         let confirmation = tokio::time::timeout(timeout, self.state.wait_for_confirmation());
         confirmation.await.map_err(|_| self.describe_delay())?;
+        self.read_cached_spending(owner)
+    }
+
+    /// Like [`Self::read_spending`], at the height of [`Self::get_status`] or a later one. It needs no quorum.
+    pub fn read_cached_spending(&self, owner: Owner) -> Result<Amount> {
         let budget = Budget::for_today(owner);
         if self.state.is_budget_pruned(budget) {
             return Err(SubmitterError::PrunedBudget);

@@ -18,6 +18,8 @@ use crate::{CallError, ClientError, ProofError};
 pub(super) const RETRY_DELAY_MS: u64 = 250;
 /// How long the trusted validator is the only one that is asked, after each health check.
 pub(super) const TRUSTED_TIMEOUT: Duration = Duration::from_secs(2);
+/// How long a validator waits for a height that the client has verified. One that is cut off never reaches it.
+pub(super) const HEIGHT_WAIT_MS: u64 = 2_000;
 /// How long a search for the first kept height waits for a silent validator.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(2);
 /// A page of 1,000 entries has under half of this.

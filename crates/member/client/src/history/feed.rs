@@ -181,7 +181,7 @@ impl HistoryReader {
         let query = FeedQuery {
             cursor: Some(query.cursor.unwrap_or_default()),
             to_height,
-            wait_ms: None,
+            wait_ms: Some(super::agreement::HEIGHT_WAIT_MS),
             ..query.clone()
         };
         let path = append_query(&paths::format_feed(member), &query);

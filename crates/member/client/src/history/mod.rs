@@ -84,7 +84,7 @@ impl HistoryReader {
         let to_height = Some(self.resolve_last_height(query.to_height).await?);
         let query = StatementQuery {
             to_height,
-            wait_ms: None,
+            wait_ms: Some(agreement::HEIGHT_WAIT_MS),
             format: Default::default(),
             delimiter: None,
             ..query

@@ -10,7 +10,7 @@ use super::payments::HALF_PAID_SUBMIT;
 use super::{Fixtures, assert_contains};
 use crate::epochs::rotate_key;
 use crate::gateway::runs::{expect_refusal, post_run};
-use crate::gateway::{CREATE, RESTART, start_gateway};
+use crate::gateway::{CREATE, RESTART, start_gateway, start_gateway_in};
 use crate::harness::{Devnet, Workspace, lock_machine, wait_until};
 use crate::storage::install_restart_with_options;
 
@@ -268,7 +268,7 @@ fn wiped_own_validator_refuses_unknown_keys_until_it_is_refilled() {
     let output = workspace.run_command(&transfer);
     let text = output.stdout + &output.stderr;
     assert!(output.code == 1 && text.contains("history refill"), "{text}");
-    let (_gateway, caller) = start_gateway(&workspace, CREATE);
+    let (_gateway, caller) = start_gateway_in(&workspace, "new-cache", CREATE);
     caller.wait_until_unready("new keys get 410");
     let refill =
         format!("history refill --config {config_path} --archive net/validator-1/archives");

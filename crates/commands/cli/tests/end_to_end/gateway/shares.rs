@@ -88,3 +88,30 @@ fn legs_of_zero_count_towards_the_limit_on_transfers() {
     let response: Value = caller.post_once("/v1/transfers?wait_ms=0", "key", body);
     assert_eq!(response["code"], "invalid_request", "{response}");
 }
+
+#[test]
+fn blocked_call_log_stops_only_submissions() {
+    let workspace = create_workspace();
+    let path = workspace.get_path("calls.pipe");
+    assert!(std::process::Command::new("mkfifo").arg(&path).status().unwrap().success());
+    let mut pipe = std::fs::File::options().read(true).write(true).open(path).unwrap();
+    rustix::io::ioctl_fionbio(&pipe, true).unwrap();
+    while std::io::Write::write(&mut pipe, b"\n").is_ok() {}
+    let (mut process, caller) =
+        start_gateway(&workspace, &format!("{CREATE} --call-log calls.pipe"));
+    let calls = (0..64).map(|index| {
+        let call = caller.create_post("/v1/transfers", &index.to_string(), create_body(0, 1, 1));
+        send_call(call.timeout(std::time::Duration::from_secs(60)))
+    });
+    let responses = RUNTIME.block_on(async { join_all(calls).await });
+    if responses.iter().any(Result::is_err) {
+        process.send_signal(rustix::process::Signal::KILL);
+    }
+    for response in responses.into_iter().map(Result::unwrap) {
+        assert!(response["detail"].as_str().unwrap().contains("call log"), "{response}");
+    }
+    caller.wait_until_unready("call log");
+    assert_eq!(caller.get_json("/v1/token")["all_members"], true);
+    process.send_signal(rustix::process::Signal::TERM);
+    assert_eq!(process.wait_for_exit(), Some(0));
+}

@@ -55,6 +55,14 @@ fn replaced_or_missing_token_file_ends_its_token() {
     assert_eq!(renewed.get_json("/v1/token")["code"], "unauthorized");
 }
 
+#[test]
+fn token_with_a_daily_limit_is_read_without_a_quorum_at_min_height_0() {
+    let workspace = create_workspace();
+    let token = add_token(&workspace, "desk --max-daily-amount 50");
+    let (_process, desk) = start_with_token(&workspace, "data", &token);
+    assert_eq!(desk.get_json("/v1/token?min_height=0")["remaining_daily_amount"], "50");
+}
+
 /// A path to an open descriptor keeps its inode through a rename, as the mount of a single file does.
 #[test]
 fn revocation_that_a_mounted_file_hides_admits_no_token() {
