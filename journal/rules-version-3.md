@@ -43,7 +43,7 @@ Commands and gateways refuse to sign one.
 | The same, only for locks whose row has proved the owner | Kept |
 
 Voters do not know that outcome while they order. But a revocation is a seal, and the next epoch starts from the finalized table, which does. Within an epoch no verdict depends on the mark. The seeded test of the grant rules
-checks each batch against a table that has seen no outcome since the last seal. **Cost:** an honest owner renews its locks after a revocation, and a dry run takes a second read once the chain has a revocation or a restart.
+checks each batch against a table that has seen no outcome since the last seal. **Cost:** an honest owner renews its locks after a revocation, and a dry run takes one more read for each member whose key was ever revoked.
 
 ## Limits that stay
 

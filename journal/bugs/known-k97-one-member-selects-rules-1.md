@@ -4,6 +4,6 @@
 
 **Cause.** Nothing compared that version with the latest.
 
-**Fix.** `assemble` refuses an earlier version unless it gets it as `--rules-version`, names the members, and prints the version. `status` reports `outdated_rules` on version 1.
+**Fix.** `assemble` refuses contributions of different versions unless it gets the least as `--rules-version`, names the members, and prints the version. If all have the same earlier version, it warns. A refusal there was tried, and broke the recorded launches of every earlier release. `status` reports `outdated_rules` on version 1.
 
 **Test.** `assembly_refuses_an_earlier_rules_version_unless_it_is_given`.

@@ -4,6 +4,6 @@
 
 **Cause.** `source_run` stored two heights without their timeline, and the check skipped every payment through the second.
 
-**Fix.** Both are a `TimelineHeight`, and are lowered to the last height that the ledger has kept. A value without a timeline precedes every restart.
+**Fix.** It now has the timeline, and each check lowers both heights to the last one that its own timeline has kept. A value without a timeline precedes every restart.
 
 **Test.** `rejected_rows_from_before_a_restart_are_checked_against_later_payments`.

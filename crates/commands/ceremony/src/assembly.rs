@@ -3,6 +3,7 @@
 use itertools::Itertools;
 use silverbrook_cli_support::error::{InputError, ensure_input};
 use silverbrook_cli_support::genesis_directory::{Circuit, create_descriptor};
+use silverbrook_types::limits::RULES_VERSION;
 use silverbrook_types::{Account, Digest, GenesisDescriptor};
 
 use crate::contribution::Declaration;
@@ -36,7 +37,12 @@ pub fn assemble_descriptor(
 }
 
 /// The ledger gets the least version, so one member could otherwise select weaker rules for all.
-pub fn check_rules_version(declarations: &[Declaration], expected: u16) -> Result<(), InputError> {
+pub fn check_rules_version(
+    declarations: &[Declaration],
+    expected: Option<u16>,
+) -> Result<(), InputError> {
+    let expected =
+        expected.or(declarations.iter().map(get_rules_version).max()).unwrap_or(RULES_VERSION);
     let oldest = declarations.iter().min_set_by_key(|it| get_rules_version(it));
     let actual = oldest.first().map_or(expected, |it| get_rules_version(it));
     ensure_input!(
@@ -45,6 +51,9 @@ pub fn check_rules_version(declarations: &[Declaration], expected: u16) -> Resul
          {expected}. Ask for new contributions, or give --rules-version {actual} if every member accepts it",
         oldest.iter().map(|declaration| declaration.get_label()).join(", ")
     );
+    if actual < RULES_VERSION {
+        tracing::warn!("the ledger gets rules version {actual}, but the latest is {RULES_VERSION}");
+    }
     Ok(())
 }
 

@@ -97,9 +97,9 @@ pub struct AssembleArguments {
     /// Refuse account quotas that sum to more [default: 100,000 per member, and at least 10,000,000]
     #[arg(long, value_name = "COUNT")]
     max_total_quota: Option<u64>,
-    /// Accept this version of the ledger rules, if a contribution has an earlier one than the latest
-    #[arg(long, value_name = "VERSION", default_value_t = RULES_VERSION)]
-    rules_version: u16,
+    /// Refuse unless the ledger gets this version of the rules [default: the latest one of any contribution]
+    #[arg(long, value_name = "VERSION")]
+    rules_version: Option<u16>,
 }
 
 impl Arguments {

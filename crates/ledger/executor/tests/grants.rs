@@ -313,6 +313,15 @@ fn lock_of_a_revoked_key_takes_no_deposit_until_it_is_renewed_or_ended() {
 }
 
 #[test]
+fn owner_sees_a_permitted_debit_whose_payee_takes_no_deposits() {
+    let mut ledger = Ledger::new();
+    let (_, mandate) = (ledger.give_grant(OTHER, 3, true), ledger.give_grant(OWNER, 1, false));
+    ledger.execute_seal(Action::RevokeTransferKey { member: MemberIndex(OTHER) });
+    let feeds = ledger.list_feeds(GRANTEE, &[create_leg(1, 3, 1, Some(mandate), false)]);
+    assert_eq!(feeds, [vec![], vec![0], vec![0], vec![]]);
+}
+
+#[test]
 fn renewal_needs_the_signers_live_grant_on_that_account() {
     let mut ledger = Ledger::new();
     let id = ledger.give_grant(OWNER, 1, true);

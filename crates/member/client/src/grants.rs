@@ -113,15 +113,24 @@ impl Client {
         header: &FinalityHeader,
         timeout: Duration,
     ) -> Result<HashSet<AccountId>, ClientError> {
+        let locks = self.list_locks(owner, header, timeout).await?;
+        Ok(locks.into_iter().map(|grant| grant.terms.account).collect())
+    }
+
+    pub(crate) async fn list_locks(
+        &self,
+        owner: MemberIndex,
+        header: &FinalityHeader,
+        timeout: Duration,
+    ) -> Result<Vec<Grant>, ClientError> {
         if header.grant_root.is_none() {
-            return Ok(HashSet::new());
+            return Ok(Vec::new());
         }
         let (condition, start) = (GrantCondition::Owner(owner), GrantKey::default());
         let filter = GrantFilter { condition, start, limit: MAX_MEMBER_GRANTS };
         let query = GrantQuery { filter, accounts: Some(Vec::new()) };
         let read = self.read_grants(query, header.height, timeout).await?;
-        let locks = read.iterate_live_grants().filter(|grant| grant.terms.is_locked);
-        Ok(locks.map(|grant| grant.terms.account).collect())
+        Ok(read.iterate_live_grants().filter(|grant| grant.terms.is_locked).collect())
     }
 
     /// Fails if a grant of `owner` with `terms` would debit nothing. Under rules version 2, the ledger

@@ -55,19 +55,8 @@ impl Client {
         let (condition, limit) = (GrantCondition::Keys(keys.collect()), debits.len());
         let filter = GrantFilter { condition, start: GrantKey::default(), limit };
         let query = GrantQuery { filter, accounts: Some(Vec::from_iter(ids)) };
-        let mut read = self.read_grants(query.clone(), min_height, timeout).await?;
-        if read.header.grant_root.is_some() && self.epochs().has_revocation() {
-            // A lock on a credited account may suspend its deposits. Only the first read shows its owner.
-            let find_key = |&(Transfer { to, .. }, _): &(Transfer, _)| {
-                Some(GrantKey { owner: read.accounts.get(&to)?.owner, account: to })
-            };
-            let mut query = query;
-            if let GrantCondition::Keys(keys) = &mut query.filter.condition {
-                keys.extend(debits.iter().filter_map(find_key));
-                query.filter.limit = keys.len();
-            }
-            read = self.read_grants(query, read.header.height, timeout).await?;
-        }
+        let read = self.read_grants(query, min_height, timeout).await?;
+        let closed = self.read_closed_accounts(&read.header, timeout).await?;
 
         // An honest quorum certifies only valid tables.
         let table = GrantTable::from_grants(&read.grants).unwrap_or_default();
@@ -79,7 +68,10 @@ impl Client {
         let legs = debits.into_iter().zip(0..).map(|((transfer, payer), index)| Leg {
             transfer,
             payer,
-            denial: decisions.get_verdict(index).map(Outcome::from),
+            denial: decisions.get_verdict(index).map(Outcome::from).or_else(|| {
+                let is_valid = transfer.amount != Amount(0) && transfer.from != transfer.to;
+                closed.find_denial(transfer.to).filter(|_| is_valid).map(Outcome::Denied)
+            }),
         });
         let transfers = predict_legs(read.accounts, &Vec::from_iter(legs));
         Ok(Prediction { height: read.header.height, transfers })

@@ -15,7 +15,7 @@
 //! check has missed a checked payment. A program takes no lock, so its payments need the confirmed height.
 
 use silverbrook_submitter::IdempotencyKey;
-use silverbrook_types::Transfer;
+use silverbrook_types::{Timeline, Transfer};
 
 use crate::call::{has_reference, parse_generated_key};
 use crate::error::Result;
@@ -70,6 +70,8 @@ pub(crate) struct PaymentCheck<'a> {
     waivers: Waivers,
     /// The view ends here.
     pub time: LedgerTime,
+    /// That of `time`.
+    pub timeline: Timeline,
     /// `None` before the first update.
     version: Option<IndexVersion>,
     pub programs: ProgramPayments<'a>,
@@ -90,6 +92,7 @@ impl<'a> PaymentCheck<'a> {
             file,
             waivers,
             time: LedgerTime::default(),
+            timeline: Timeline::default(),
             version: None,
             programs: ProgramPayments::new(file, is_visible),
             is_confirmed: false,
@@ -113,7 +116,8 @@ impl<'a> PaymentCheck<'a> {
                 self.is_confirmed = true;
             }
             let (time, version) = turn.wait_for_lock(ledger, index, self.version.is_none()).await?;
-            self.time = time;
+            (self.time, self.timeline) = (time, ledger.get_timeline());
+            self.file.follow_timeline(&self.timeline);
             match self.version.replace(version) {
                 Some(previous) if previous == version => {}
                 Some(_) => {

@@ -12,7 +12,7 @@ use silverbrook_client::{
 use silverbrook_types::limits::MAX_PAGE_ENTRIES;
 use silverbrook_types::{
     AccountId, Call, Epoch, FeedTransfer, Height, KeyedRequest, Lane, LaneLink, LaneStart,
-    LedgerClock, MemberIndex, Outcome, RequestId, RequestKey, SignedRequest, Transfer,
+    LedgerClock, MemberIndex, Outcome, RequestId, RequestKey, SignedRequest, Timeline, Transfer,
 };
 
 use crate::{AccountRead, Ledger, LedgerTime, Page};
@@ -113,6 +113,10 @@ impl Ledger for ClientLedger {
         EpochId::find(epochs, epochs.get_latest().epoch()).expect("the latest epoch is known")
     }
 
+    fn get_timeline(&self) -> Timeline {
+        self.client.epochs().get_timeline()
+    }
+
     fn find_rules_1_end(&self) -> Option<Height> {
         let epochs = self.client.epochs();
         let numbers = (0..=epochs.get_latest().epoch().0).rev();
@@ -200,11 +204,14 @@ pub(crate) async fn read_accounts(
         let accounts = ids.iter().map(|id| table.accounts().get(id.0 as usize).copied());
         (accounts.collect(), Some(*table.header()))
     };
-    let locked_ids = match header {
-        Some(header) => client.list_locked_accounts(member, &header, timeout).await?,
+    let (locked_ids, closed) = match header {
+        Some(header) => tokio::try_join!(
+            client.list_locked_accounts(member, &header, timeout),
+            client.read_closed_accounts(&header, timeout)
+        )?,
         None => Default::default(),
     };
-    Ok(AccountRead { accounts, locked_ids })
+    Ok(AccountRead { accounts, locked_ids, closed })
 }
 
 /// Skips the links that more validators than may be faulty have pruned. The page proves which.

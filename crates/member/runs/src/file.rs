@@ -1,12 +1,14 @@
 //! The payments CSV, and the file of rejected rows, which is one that names its run.
 
 use std::collections::HashMap;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use silverbrook_api::{parse_reference_cell, parse_text_cell};
 use silverbrook_table::{Row, Schema, parse_table_with_titles};
 use silverbrook_types::limits::MAX_REQUEST_OPERATIONS;
 use silverbrook_types::{
-    AccountId, Amount, Denial, Height, KeyDigest, Outcome, Reference, Transfer, format_cell,
+    AccountId, Amount, Denial, Height, KeyDigest, Outcome, Reference, Timeline, TimelineHeight,
+    Transfer, format_cell,
 };
 
 use crate::fingerprint::Fingerprint;
@@ -27,6 +29,8 @@ pub struct PaymentFile {
     pub(crate) payments: Vec<Payment>,
     /// Set for a file of rejected rows.
     pub(crate) origin: Option<Origin>,
+    /// The height through which the history of `origin` is that of the last check's view.
+    pub(crate) kept_height: AtomicU64,
     /// Whether every row's `reason` is that `--skip-paid` has held it.
     pub(crate) is_held: bool,
     /// Set if the rows are the transfers of one command.
@@ -54,9 +58,10 @@ pub struct PaymentRow {
 pub(crate) struct Origin {
     /// `None` for a file of format version 2.
     pub run: Option<RunName>,
-    pub height: Height,
-    /// The rows were compared with the payments outside the run through this height.
-    pub checked_height: Height,
+    height: Height,
+    /// The rows were compared with the payments outside the run through this height. `height` is on its
+    /// timeline, or a later one.
+    checked: TimelineHeight,
 }
 
 impl PaymentFile {
@@ -184,7 +189,7 @@ impl PaymentFile {
             start += group.len();
             payments.push(payment);
         }
-        Ok(Self { rows, payments, origin, is_held: false, call_class: None })
+        Ok(Self { rows, payments, origin, ..Self::default() })
     }
 
     /// A digest of the contents of all payments, in any order. A file of rejected rows is only a part of its
@@ -208,7 +213,22 @@ impl PaymentFile {
     /// The height through which an earlier command has compared `payment` with other payments.
     pub(crate) fn get_checked_height(&self, payment: &Payment) -> Height {
         let origin = self.origin.as_ref().filter(|_| payment.id.is_some_and(|id| id.is_unchanged));
-        origin.map_or(Height(0), |origin| origin.checked_height)
+        origin.and(self.get_origin_heights()).map_or(Height(0), |heights| heights.1)
+    }
+
+    /// The two heights of `origin`, without those that a restart has discarded.
+    pub(crate) fn get_origin_heights(&self) -> Option<(Height, Height)> {
+        let (origin, kept) =
+            (self.origin.as_ref()?, Height(self.kept_height.load(Ordering::Relaxed)));
+        Some((origin.height.min(kept), origin.checked.height.min(kept)))
+    }
+
+    /// Sets the timeline on which [`Self::get_origin_heights`] are. Until then they are 0.
+    pub(crate) fn follow_timeline(&self, known: &Timeline) {
+        let kept = self.origin.as_ref().and_then(|origin| {
+            TimelineHeight { height: Height(u64::MAX), ..origin.checked }.find_kept_height(known)
+        });
+        self.kept_height.store(kept.unwrap_or_default().0, Ordering::Relaxed);
     }
 }
 
@@ -299,14 +319,14 @@ fn parse_origin(row: &Row) -> Result<Option<Origin>, String> {
         return Ok(is_rejected_row.then_some(Origin {
             run: None,
             height: Height(0),
-            checked_height: Height(0),
+            checked: TimelineHeight::default(),
         }));
     }
     let origin = text.rsplit_once('@').and_then(|(name, heights)| {
         // Format version 3 wrote no checked height.
-        let (height, checked_height) = heights.split_once('/').unwrap_or((heights, "0"));
-        let (height, checked_height) = (height.parse().ok()?, checked_height.parse().ok()?);
-        Some(Origin { run: Some(name.parse().ok()?), height, checked_height })
+        let (height, checked) = heights.split_once('/').unwrap_or((heights, "0"));
+        let (height, checked) = (height.parse().ok()?, checked.parse().ok()?);
+        Some(Origin { run: Some(name.parse().ok()?), height, checked })
     });
     origin.map(Some).ok_or(format!("`source_run` is {text:?}, expected NAME@HEIGHT/HEIGHT"))
 }

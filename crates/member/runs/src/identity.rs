@@ -27,7 +27,7 @@ impl Plan {
             .collect();
         let mut unmatched = Vec::new();
         for &group in paid {
-            match (group[0].key.and_then(|key| by_id.get(&key)), &file.origin) {
+            match (group[0].key.and_then(|key| by_id.get(&key)), file.get_origin_heights()) {
                 (Some(payment), _)
                     if payment.contents == compute_group_contents(group)
                         && !self.is_paid(payment)
@@ -37,7 +37,7 @@ impl Plan {
                 }
                 (Some(_), _) => missing.push(group),
                 // The rows that were paid before the file was written are not in it, even if equal.
-                (None, Some(origin)) if group[0].time.height <= origin.height => {}
+                (None, Some((height, _))) if group[0].time.height <= height => {}
                 (None, _) => unmatched.push(group),
             }
         }

@@ -5,10 +5,10 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use silverbrook_api::{PaymentMatches, PaymentSearch};
-use silverbrook_client::{ClientError, DEFAULT_EXPIRY, EpochId, UnpaidProof};
+use silverbrook_client::{ClientError, ClosedAccounts, DEFAULT_EXPIRY, EpochId, UnpaidProof};
 use silverbrook_types::{
     Account, AccountId, Call, FeedTransfer, Height, KeyedRequest, Lane, LaneLink, LedgerClock,
-    MemberIndex, Operation, RequestId, SignedRequest,
+    MemberIndex, Operation, RequestId, SignedRequest, Timeline,
 };
 use tokio::time::{Instant, sleep, timeout_at};
 
@@ -41,6 +41,7 @@ pub struct AccountRead {
     pub accounts: Vec<Option<Account>>,
     /// Every account that a grant of the member locks.
     pub locked_ids: HashSet<AccountId>,
+    pub closed: ClosedAccounts,
 }
 
 /// A page of the lane `rows`, with the checked payments that only the lane `keys` has in its heights.
@@ -161,6 +162,9 @@ pub trait Ledger {
 
     /// The latest epoch that this host knows.
     fn get_epoch(&self) -> EpochId;
+
+    /// That of [`Self::get_epoch`].
+    fn get_timeline(&self) -> Timeline;
 
     /// The height above which the lane `rows` has every checked payment. `None` if the latest epoch that this
     /// host knows has rules version 1.

@@ -3,7 +3,7 @@
 use std::io::Write;
 
 use silverbrook_api::write_rows;
-use silverbrook_types::{LedgerClock, Outcome, format_cell};
+use silverbrook_types::{LedgerClock, Outcome, TimelineHeight, format_cell};
 
 use crate::{LedgerTime, PaymentFile, RowState, RunResult, explain_rejection, format_time};
 
@@ -81,8 +81,10 @@ impl PaymentFile {
         run: Option<&RunResult>,
         output: impl Write,
     ) -> csv::Result<()> {
-        let origin = run
-            .map(|run| format_cell(&format!("{}@{}/{}", run.name, run.height, run.start_height)));
+        let origin = run.map(|run| {
+            let start = TimelineHeight { height: run.start_height, timeline: run.start_timeline };
+            format_cell(&format!("{}@{}/{start}", run.name, run.height))
+        });
         let rows = self.payments.iter().enumerate().flat_map(|(payment_index, payment)| {
             payment.rows.clone().map(move |row_index| (payment_index, payment, row_index))
         });

@@ -5,7 +5,7 @@ use std::error::Error;
 use std::time::Duration;
 
 use itertools::Itertools;
-use silverbrook_client::Client;
+use silverbrook_client::{Client, ClosedAccounts};
 use silverbrook_executor::compute_outcomes;
 use silverbrook_state::State;
 use silverbrook_types::limits::{MAX_BATCH_OPERATIONS, MAX_MEMBERS, MAX_REQUEST_OPERATIONS};
@@ -61,10 +61,16 @@ pub async fn predict_file(
 ) -> Result<Vec<Outcome>> {
     let transfers = file.rows.iter().map(|row| row.transfer).collect_vec();
     let ids = payees.list_missing_ids(&transfers);
-    let AccountRead { accounts, locked_ids } =
+    let AccountRead { accounts, locked_ids, closed } =
         read_accounts(client, member, &ids, min_height, timeout).await?;
-    execute_transfers(payees.merge_accounts(&ids, accounts), &locked_ids, member, &transfers)
-        .map_err(|error| RunError::Prediction(error.to_string()))
+    execute_transfers(
+        payees.merge_accounts(&ids, accounts),
+        &locked_ids,
+        &closed,
+        member,
+        &transfers,
+    )
+    .map_err(|error| RunError::Prediction(error.to_string()))
 }
 
 pub(crate) async fn predict_outcomes(
@@ -76,10 +82,10 @@ pub(crate) async fn predict_outcomes(
     let row_indices = unpaid.iter().flat_map(|payment| payment.rows.clone());
     let transfers = row_indices.clone().map(|index| file.rows[index].transfer).collect_vec();
     let ids = payees.list_missing_ids(&transfers);
-    let AccountRead { accounts, locked_ids } = ledger.read_accounts(&ids).await?;
+    let AccountRead { accounts, locked_ids, closed } = ledger.read_accounts(&ids).await?;
     let accounts = payees.merge_accounts(&ids, accounts);
     let is_order_independent = are_debits_covered(&accounts, &transfers);
-    let predicted = execute_transfers(accounts, &locked_ids, ledger.member(), &transfers)
+    let predicted = execute_transfers(accounts, &locked_ids, &closed, ledger.member(), &transfers)
         .map_err(|error| RunError::Prediction(error.to_string()))?;
     let mut outcomes = vec![Outcome::Applied; file.rows.len()];
     row_indices.zip(predicted).for_each(|(index, outcome)| outcomes[index] = outcome);
@@ -90,6 +96,7 @@ pub(crate) async fn predict_outcomes(
 fn execute_transfers(
     mut accounts: Accounts,
     locked_ids: &HashSet<AccountId>,
+    closed: &ClosedAccounts,
     member: MemberIndex,
     transfers: &[Transfer],
 ) -> Result<Vec<Outcome>, Box<dyn Error>> {
@@ -99,13 +106,14 @@ fn execute_transfers(
     let existing = accounts.iter().filter_map(|(_, account)| *account).collect();
     let mut state = State::new(existing, vec![0; MAX_MEMBERS])?;
     let (mut outcomes, mut batch) = (Vec::new(), Vec::new());
-    let is_denied = |&Transfer { from, to, amount, .. }: &Transfer| {
-        locked_ids.contains(&from) && amount != Amount(0) && from != to
+    let find_denial = |&Transfer { from, to, amount, .. }: &Transfer| {
+        let denial = locked_ids.contains(&from).then_some(Denial::AccountLocked);
+        denial.or(closed.find_denial(to)).filter(|_| amount != Amount(0) && from != to)
     };
     for &transfer in transfers {
         let (from, to) = (new_ids[&transfer.from], new_ids[&transfer.to]);
         // As in a batch, a denied row has the amount 0, so that it fails its group.
-        let amount = if is_denied(&transfer) { Amount(0) } else { transfer.amount };
+        let amount = if find_denial(&transfer).is_some() { Amount(0) } else { transfer.amount };
         let operation = RowOperation::Transfer(Transfer { from, to, amount, ..transfer });
         batch.push(MemberOperation { member, operation });
         let is_full = batch.len() + MAX_REQUEST_OPERATIONS > MAX_BATCH_OPERATIONS;
@@ -117,8 +125,10 @@ fn execute_transfers(
         }
     }
     for (outcome, transfer) in outcomes.iter_mut().zip(transfers) {
-        if *outcome == Outcome::Invalid && is_denied(transfer) {
-            *outcome = Outcome::Denied(Denial::AccountLocked);
+        if *outcome == Outcome::Invalid
+            && let Some(denial) = find_denial(transfer)
+        {
+            *outcome = Outcome::Denied(denial);
         }
     }
     Ok(outcomes)

@@ -265,7 +265,7 @@ impl<'a> ProgramPayments<'a> {
         if !self.is_comparable(&saved) {
             return false;
         }
-        let checked_height = self.file.origin.as_ref().map(|origin| origin.checked_height);
+        let checked_height = self.file.get_origin_heights().map(|heights| heights.1);
         let (class, saved, mut is_new_match) = (saved.get_class(), Rc::new(saved), false);
         for fingerprint in saved.list_fingerprints() {
             if self.is_searched(fingerprint, class) {

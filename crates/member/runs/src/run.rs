@@ -11,7 +11,7 @@ use std::time::Duration;
 use itertools::Itertools;
 use silverbrook_client::DEFAULT_EXPIRY;
 use silverbrook_types::limits::{MAX_BATCH_OPERATIONS, MAX_REQUEST_CALLS, MAX_REQUEST_OPERATIONS};
-use silverbrook_types::{Call, Height, KeyDigest, Lane, LedgerClock, Outcome, RequestId};
+use silverbrook_types::{Call, Height, KeyDigest, Lane, LedgerClock, Outcome, RequestId, Timeline};
 use tokio::time::Instant;
 
 use crate::check::PaymentCheck;
@@ -59,6 +59,7 @@ pub struct RunResult {
     pub clock: LedgerClock,
     /// The first plan has seen the ledger through this height.
     pub(crate) start_height: Height,
+    pub(crate) start_timeline: Timeline,
     /// For each payment.
     pub(crate) keys: Vec<KeyDigest>,
 }
@@ -162,6 +163,7 @@ pub async fn pay_run(
         rows,
         end,
         start_height: Height(0),
+        start_timeline: Timeline::default(),
         keys,
         clock: ledger.get_clock(),
     };
@@ -214,6 +216,9 @@ impl<L: Ledger> RunPayment<'_, L> {
     async fn plan_and_send(&mut self, report_progress: impl Fn(usize)) -> Result<Option<RunEnd>> {
         let Self { ledger, index, file, options, .. } = *self;
         if !self.check_new_payments().await? {
+            if self.start.is_none() {
+                self.result.start_timeline = self.check.timeline;
+            }
             let start = *self.start.get_or_insert(self.check.time);
             self.result.start_height = start.height;
             let planned = self.check.read_view(index, || {

@@ -8,10 +8,9 @@ use rayon::prelude::*;
 use crate::keys::EpochKeys;
 use crate::limits::MAX_SEAL_PAGE_BYTES;
 use crate::{
-    Action, CertifiedSeal, Committee, Digest, Epoch, EpochDescriptor, FinalityCertificate,
-    FinalityHeader, GenesisDescriptor, GenesisError, GenesisRoot, Height, LedgerClock, LedgerId,
-    MemberRegistry, RequestError, SealChain, SealError, SignedRequest, Timeline, VerificationError,
-    Verified,
+    CertifiedSeal, Committee, Digest, Epoch, EpochDescriptor, FinalityCertificate, FinalityHeader,
+    GenesisDescriptor, GenesisError, GenesisRoot, Height, LedgerClock, LedgerId, MemberRegistry,
+    RequestError, SealChain, SealError, SignedRequest, Timeline, VerificationError, Verified,
 };
 
 const SEALS_PER_CHUNK: usize = 64;
@@ -154,16 +153,6 @@ impl EpochHistory {
         let others = other.list_all_seals();
         self.list_all_seals().into_iter().find(|link| {
             others.get(link.seal.epoch.as_usize()).is_none_or(|other| !other.is_equivalent_to(link))
-        })
-    }
-
-    /// Whether a seal may have revoked a transfer key. A restart may keep such a seal.
-    pub fn has_revocation(&self) -> bool {
-        let epochs = self.0.epochs.read();
-        let links = epochs.iter().filter_map(|state| state.previous_seal.as_ref());
-        let mut actions = links.flat_map(|link| link.seal.iterate_actions());
-        actions.any(|action| {
-            matches!(action, Action::RevokeTransferKey { .. } | Action::KeepMembership { .. })
         })
     }
 

@@ -5,9 +5,9 @@ use std::io;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    AccountOwners, Batch, CallView, ContentDigest, ExecutedRequest, FinalizedBatch, Grant, GrantId,
-    KeyDigest, Lane, LaneError, MemberIndex, Operation, Outcome, ROW_GUARD_ANNOTATION, Reference,
-    Request, RequestId, RequestKey, TextReference, Transfer, Verdict,
+    AccountOwners, Batch, CallView, ContentDigest, Denial, ExecutedRequest, FinalizedBatch, Grant,
+    GrantId, KeyDigest, Lane, LaneError, MemberIndex, Operation, Outcome, ROW_GUARD_ANNOTATION,
+    Reference, Request, RequestId, RequestKey, TextReference, Transfer, Verdict,
 };
 
 /// Set in the encoded index of a [`FeedTransfer`] if a [`GrantEvent`] ends it.
@@ -231,8 +231,10 @@ impl Batch {
             Operation::Transfer(transfer) => Some((transfer, None)),
             Operation::OpenAccount => None,
             Operation::DelegatedTransfer { transfer, grant_id } => match get_verdict() {
-                None => Some((transfer, Some(GrantEvent::Debit(grant_id)))),
-                Some(_) => Some((transfer, Some(GrantEvent::DeniedDebit(grant_id)))),
+                Some(Verdict::Denied(Denial::NoGrant)) => {
+                    Some((transfer, Some(GrantEvent::DeniedDebit(grant_id))))
+                }
+                _ => Some((transfer, Some(GrantEvent::Debit(grant_id)))),
             },
             Operation::CreateGrant { .. }
             | Operation::RenewGrant { .. }

@@ -129,7 +129,10 @@ impl Index {
                 if (read_epoch()?, ledger.get_epoch()) != (stored, latest) {
                     return Ok(());
                 }
-                fork_height.into_iter().try_for_each(|height| self.delete_heights_above(height))?;
+                if let Some(height) = fork_height {
+                    self.delete_heights_above(height)?;
+                    self.lower_attempts(height)?;
+                }
                 self.execute_statement("REPLACE INTO epoch VALUES (0, ?)", [encode_value(&latest)])
             })?;
         }
@@ -157,6 +160,16 @@ impl Index {
             let (gap, feed_gap) = Default::default();
             Update::new(self, Progress { gap, feed_gap, ..self.read_progress()? }).write_changes()
         })
+    }
+
+    /// Under rules version 1, an attempt from a discarded height can still execute above `height`.
+    fn lower_attempts(&self, height: Height) -> Result<()> {
+        for time in self.list_values::<LedgerTime>("SELECT value FROM attempts", [])? {
+            let lowered = LedgerTime { height: time.height.min(height), ..time };
+            let values = (encode_value(&lowered), encode_value(&time));
+            self.execute_statement("UPDATE attempts SET value = ? WHERE value = ?", values)?;
+        }
+        Ok(())
     }
 
     fn delete_heights_above(&self, height: Height) -> Result<()> {

@@ -20,6 +20,7 @@ use silverbrook_mempool::KeyWindow;
 use silverbrook_runs::{AccountRead, Ledger, LedgerTime, Page, SavedCall};
 use silverbrook_state::State;
 use silverbrook_submitter::CallGuard;
+use silverbrook_types::Timeline;
 use silverbrook_types::*;
 use tokio::time::{Instant, sleep};
 
@@ -289,6 +290,13 @@ impl Ledger for MockLedger {
         borsh::from_slice(&encode(&(number, [0u8; 32]))).unwrap()
     }
 
+    fn get_timeline(&self) -> Timeline {
+        let heights = self.state.borrow().restart_height.into_iter();
+        heights.fold(Timeline::default(), |timeline, height| {
+            timeline.append_restart(Default::default(), height)
+        })
+    }
+
     fn find_rules_1_end(&self) -> Option<Height> {
         let state = self.state.borrow();
         if state.bug == Some(PlantedBug::IgnoresRules1) {
@@ -394,7 +402,11 @@ impl Ledger for MockLedger {
         let mut state = self.state.borrow_mut();
         state.account_read_count += ids.len();
         let accounts = ids.iter().map(|id| state.accounts.accounts().get(id.0 as usize).copied());
-        Ok(AccountRead { accounts: accounts.collect(), locked_ids: Default::default() })
+        Ok(AccountRead {
+            accounts: accounts.collect(),
+            locked_ids: Default::default(),
+            closed: Default::default(),
+        })
     }
 
     fn sign_calls(

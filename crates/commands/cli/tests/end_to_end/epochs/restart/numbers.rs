@@ -83,6 +83,31 @@ fn grant_that_ended_in_discarded_heights_stays_ended() {
 }
 
 #[test]
+fn rejected_rows_from_before_a_restart_are_checked_against_later_payments() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let (mut devnet, _) = start_with_backup(&workspace);
+    (0..15).for_each(|_| _ = submit_transfer(&workspace, 0, ""));
+    workspace.write_file("rows.csv", "from,to,amount,reference\n1,2,5,fee\n5,2,1500000000,INV-1\n");
+    let submit = format!("submit {CLUSTER} --transfers rows.csv --key march --allow-partial");
+    workspace.expect_json(1, &format!("{submit} --rejected rejected.csv"));
+    lose_later_heights(&workspace, &devnet);
+    propose_restart(&workspace, 0);
+    complete_restart(&workspace, &mut devnet, CONSENT);
+    for transfer in [
+        "--from 1 --to 5 --amount 900000000",
+        "--from 5 --to 2 --amount 1500000000 --reference INV-1",
+        "--from 2 --to 5 --amount 1600000000",
+    ] {
+        workspace.expect_json(0, &format!("transfer {CLUSTER} {transfer}"));
+    }
+    workspace.expect_error(
+        2,
+        &format!("submit {CLUSTER} --transfers rejected.csv"),
+        "nothing was paid",
+    );
+}
+
+#[test]
 fn restart_activates_the_latest_rules() {
     let (_machine, workspace) = (lock_machine(), Workspace::new());
     let mut devnet = workspace.start_devnet("--accounts 8 --rules-version 1");

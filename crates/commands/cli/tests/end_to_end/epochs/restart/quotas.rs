@@ -7,7 +7,6 @@ use crate::epochs::{CLUSTER, apply_change, submit_transfer};
 use crate::harness::{Workspace, lock_machine};
 
 #[test]
-#[ignore = "known failure: an opening spends the whole quota on retired numbers, and is then rejected"]
 fn member_with_a_small_quota_opens_an_account_after_a_restart() {
     let (_machine, workspace) = (lock_machine(), Workspace::new());
     let (mut devnet, _) = start_with_backup(&workspace);

@@ -231,7 +231,11 @@ fn record_across_a_discarding_restart_and_a_time_repair_pays_each_key_once_to_it
         let refund = format!("transfer {CLUSTER} --from {from} --to 5 --amount 800000000");
         workspace.expect_json(0, &refund);
     }
-    workspace.expect_error(2, &format!("submit {CLUSTER} --transfers rejected.csv"), "INV-1");
+    workspace.expect_error(
+        2,
+        &format!("submit {CLUSTER} --transfers rejected.csv"),
+        "nothing was paid",
+    );
     record.calls[kept_count..].iter_mut().for_each(|call| call.1 = None);
     record.start_gateways(RESTART);
     record.repeat_calls();
