@@ -78,10 +78,7 @@ pub async fn predict_transfers(
         gateway.client.predict_transfers(gateway.member, &call.operations, Height(0), timeout);
     let prediction = predict.await.map_err(describe_client_error)?;
     let mut transfers = prediction.transfers;
-    zero_legs.insert_items(&mut transfers, |peer| PredictedTransfer {
-        outcome: ZeroLegs::get_outcome(peer.outcome == Outcome::Applied),
-        shortfall: None,
-    });
+    zero_legs.insert_predictions(&mut transfers);
     let would_apply = transfers.iter().all(|transfer| transfer.outcome == Outcome::Applied);
     let results = transfers.into_iter().map(|PredictedTransfer { outcome, shortfall }| {
         PredictedResult { status: outcome.as_str(), shortfall }

@@ -5,6 +5,7 @@
 
 use std::time::Duration;
 
+use silverbrook_client::UnpaidProof;
 use silverbrook_submitter::{CallGuard, IdempotencyKey, Submission};
 use silverbrook_types::{Call, ContentDigest, KeyDigest, Lane, Reference, SignedRequest};
 use tokio::time::Instant;
@@ -46,7 +47,7 @@ pub enum CallEnd {
     SavedEarlier(SavedCall),
     Expired,
     /// The ledger has the missed deadline as the key's result.
-    DeadlinePassed,
+    DeadlinePassed(UnpaidProof),
     /// With the cause.
     Unknown(String),
 }
@@ -127,7 +128,7 @@ impl<L: Ledger> CallChecker<'_, L> {
                 && let Some(key_use) = find_key_use(ledger, key, after, checked.height).await?
             {
                 return Ok(match key_use {
-                    KeyUse::MissedDeadline => CallEnd::DeadlinePassed,
+                    KeyUse::MissedDeadline(proof) => CallEnd::DeadlinePassed(proof),
                     KeyUse::Other => {
                         CallEnd::Unknown("another call has used this command's key".to_owned())
                     }

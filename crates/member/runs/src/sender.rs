@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use futures_util::FutureExt;
 use futures_util::future::{LocalBoxFuture, MaybeDone, join_all, maybe_done};
-use silverbrook_client::ClientError;
+use silverbrook_client::{ClientError, UnpaidProof};
 use silverbrook_submitter::Annotation;
 use silverbrook_types::limits::KEY_WINDOW_MS;
 use silverbrook_types::{
@@ -55,7 +55,7 @@ pub(crate) enum RequestEnd {
 }
 
 pub(crate) enum KeyUse {
-    MissedDeadline,
+    MissedDeadline(UnpaidProof),
     /// Also for pruned heights, which may have any use.
     Other,
 }
@@ -295,7 +295,9 @@ pub(crate) async fn find_key_use(
             let mut calls = link.entries.iter().flat_map(|request| &request.calls);
             if let Some(call) = calls.find(|call| call.key == key) {
                 return Ok(Some(match Annotation::decode(&call.annotation) {
-                    Some(Annotation::MissedDeadline(_)) => KeyUse::MissedDeadline,
+                    Some(Annotation::MissedDeadline(_)) => {
+                        KeyUse::MissedDeadline(UnpaidProof::from_missed_deadline(link.height))
+                    }
                     _ => KeyUse::Other,
                 }));
             }

@@ -1,5 +1,6 @@
 //! A leg with the amount 0 would fail its linked group, so it is not sent.
 
+use silverbrook_client::PredictedTransfer;
 use silverbrook_types::limits::MAX_REQUEST_OPERATIONS;
 use silverbrook_types::{Amount, Call, Operation, Outcome};
 
@@ -55,6 +56,13 @@ impl ZeroLegs {
     pub fn insert_items<T>(&self, items: &mut Vec<T>, create_item: impl Fn(&T) -> T) {
         let created = self.0.iter().map(|&(index, peer)| (index, create_item(&items[peer])));
         Vec::from_iter(created).into_iter().for_each(|(index, item)| items.insert(index, item));
+    }
+
+    pub fn insert_predictions(&self, transfers: &mut Vec<PredictedTransfer>) {
+        self.insert_items(transfers, |peer| PredictedTransfer {
+            outcome: Self::get_outcome(peer.outcome == Outcome::Applied),
+            shortfall: None,
+        });
     }
 
     /// The outcome that is reported for a leg of zero.

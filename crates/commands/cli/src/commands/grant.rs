@@ -4,12 +4,12 @@ use std::time::Duration;
 
 use anyhow::{Context, bail};
 use serde_json::json;
-use silverbrook_api::{GrantCursor, GrantFields, GrantRecord, GrantRole};
-use silverbrook_client::{ClientError, RequestSigner, Rfc3339Time};
+use silverbrook_api::{Cursor, GrantCursor, GrantRecord, GrantRole};
+use silverbrook_client::{ClientError, LaneReader, RequestSigner, Rfc3339Time, VerifiedPage};
 use silverbrook_types::limits::{MAX_MEMBER_GRANTS, MAX_PAGE_ENTRIES};
 use silverbrook_types::{
-    AccountId, Call, Denial, GrantId, GrantKey, GrantTerms, Height, MemberIndex, Operation,
-    Outcome, Reference,
+    AccountId, Call, Denial, GrantEvent, GrantId, GrantKey, GrantTerms, Height, Lane, LaneStart,
+    MemberIndex, Operation, Outcome, Reference,
 };
 
 use super::transfer::SubmissionArguments;
@@ -111,10 +111,25 @@ impl Arguments {
             Self::Renew { grant_id, mut terms } => {
                 let (session, SubmissionArguments { member, timeout, .. }) =
                     (terms.ledger.open_session()?, &terms.submission);
-                let read = read_grant(&session, grant_id, Height(0), *timeout);
-                let GrantFields { owner, account, grantee, is_locked, .. } = read.await?.grant;
-                let member = member.or(terms.ledger.cluster.as_ref().map(|_| owner));
+                let member = member.or(terms.ledger.cluster.as_ref().map(|_| grant_id.get_owner()));
                 let signer = session.wait_for_signer(member, *timeout)?;
+                // A rerun repeats the saved terms, whatever has become of the grant.
+                let record = terms.submission.find_saved_record(&session, &signer).await?;
+                let saved = match record.filter(|it| it.outcomes == [Outcome::Granted(grant_id)]) {
+                    Some(record) => {
+                        let position = Cursor { height: record.height, index: record.first_index };
+                        find_grant_terms(&session, grant_id, position, *timeout).await?
+                    }
+                    None => None,
+                };
+                let (account, grantee, is_locked) = match saved {
+                    Some(saved) => (saved.account, saved.grantee, saved.is_locked),
+                    None => {
+                        let grant =
+                            read_grant(&session, grant_id, Height(0), *timeout).await?.grant;
+                        (grant.account, grant.grantee, grant.is_locked)
+                    }
+                };
                 terms.lock |= is_locked;
                 terms.submit_grant(&session, &signer, account, grantee, Some(grant_id)).await
             }
@@ -178,11 +193,15 @@ impl TermArguments {
             self.reference.clone(),
         );
         signer.check_rules(&call).with_input_context("cannot sign")?;
-        match session
-            .client
-            .check_grant_parties(signer.member(), terms, self.submission.timeout)
-            .await
-        {
+        let timeout = self.submission.timeout;
+        let check_parties = || session.client.check_grant_parties(signer.member(), terms, timeout);
+        let mut result = check_parties().await;
+        // The account may have been opened above the height that was read.
+        if matches!(result, Err(ClientError::Refused(_))) {
+            signer.confirm_height(timeout).await?;
+            result = check_parties().await;
+        }
+        match result {
             Err(ClientError::Refused(problem)) => bail!(InputError(problem.detail)),
             result => result?,
         }
@@ -212,6 +231,51 @@ impl TermArguments {
             ),
             _ => Ok(()),
         }
+    }
+}
+
+/// The grantee of a grant that is live or, unless that is pruned, has ever been.
+pub async fn find_grantee(
+    session: &Session,
+    grant_id: GrantId,
+    timeout: Duration,
+) -> anyhow::Result<MemberIndex> {
+    if let Some(record) = session.client.get_grant(grant_id, Height(0), timeout).await? {
+        return Ok(record.grant.grantee);
+    }
+    let start = Cursor { height: Height(1), index: 0 };
+    let terms = find_grant_terms(session, grant_id, start, timeout).await?;
+    terms.map(|terms| terms.grantee).with_context(|| format!("grant {grant_id} is unknown"))
+}
+
+/// The terms of the grant's first creation or renewal at or after `start`, from its owner's feed.
+async fn find_grant_terms(
+    session: &Session,
+    grant_id: GrantId,
+    start: Cursor,
+    timeout: Duration,
+) -> anyhow::Result<Option<GrantTerms>> {
+    let owner = session.resolve_member(Some(grant_id.get_owner()))?;
+    let client = session.get_member_client(owner)?;
+    let reader = LaneReader::new(&client, owner, Lane::Keys).with_timeout(timeout);
+    let mut after = start.height.previous();
+    loop {
+        let VerifiedPage { page, header } =
+            reader.read_feed_page(LaneStart { after, since_ms: 0 }, None).await?;
+        for link in &page.links {
+            for entry in &link.entries {
+                if let Some(GrantEvent::Created(grant)) = entry.grant
+                    && grant.id == grant_id
+                    && (link.height, entry.index) >= (start.height, start.index)
+                {
+                    return Ok(Some(grant.terms));
+                }
+            }
+        }
+        if page.is_caught_up {
+            return Ok(None);
+        }
+        after = header.height;
     }
 }
 

@@ -100,6 +100,9 @@ impl Arguments {
             pay_run(&context.ledger, &context.index, &file, &options, report_progress).await;
         progress.finish_and_clear();
         let result = result.map_err(convert_error)?;
+        if self.dry_run && result.rows.iter().any(|row| matches!(row, RowState::Unsent(_))) {
+            super::transfer::check_payable(&session, &signer, self.deadline)?;
+        }
         let report = Report { file: &file, result: &result, is_dry_run: self.dry_run };
         let failure_count = report.publish(&self.transfers, outputs)?;
         if self.dry_run {

@@ -1,35 +1,40 @@
 //! `transfer`: one transfer, or a linked group.
 
+mod dry_run;
 mod pending;
 
 use std::fmt::Display;
 use std::io::Write;
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{anyhow, bail};
+use anyhow::{Context, anyhow, bail};
 use serde_json::{Value, json};
 use silverbrook_api::Cursor;
 use silverbrook_client::{
-    DEFAULT_EXPIRY, PredictedTransfer, Prediction, ProofFile, RequestSigner, Rfc3339Time,
-    VerifiedClaim,
+    DEFAULT_EXPIRY, ProofFile, RequestSigner, Rfc3339Time, UnpaidProof, VerifiedClaim,
 };
 use silverbrook_runs::{
     CallChecker, CallEnd, CallOptions, ClientLedger, ConcurrentPayments, Doubt, Ledger, RunError,
     SavedCall, Turn, compute_call_key, explain_rejection, format_key_flag, generate_key,
 };
-use silverbrook_submitter::{IdempotencyKey, Resolution, Submission, Submitter};
+use silverbrook_submitter::{
+    CallRecord, IdempotencyKey, Resolution, Submission, Submitter, ZeroLegs,
+};
 use silverbrook_types::{
-    AccountId, Amount, Call, GrantId, Height, MemberIndex, Operation, Outcome, Reference,
-    SignedRequest, Transfer, encode,
+    AccountId, Amount, Call, GrantId, MemberIndex, Operation, Outcome, Reference, SignedRequest,
+    Transfer, encode,
 };
 use tokio::time::Instant;
 
+pub use self::dry_run::check_payable;
+use self::dry_run::print_prediction;
 use self::pending::{PendingFile, find_paid_command};
-use super::grant::{explain_denial, read_grant};
+use super::grant::{explain_denial, find_grantee};
 use crate::arguments::parse_seconds;
 use crate::error::{InputContext, InputError};
-use crate::files::{OutputFile, print_json};
+use crate::files::OutputFile;
 use crate::paying::{PaymentContext, convert_error, warn_of_skipped_check};
 use crate::session::{LedgerArguments, Session};
 use crate::submitter::{
@@ -108,7 +113,7 @@ impl Arguments {
         let session = ledger.open_session()?;
         let (mut member, timeout) = (submission.member, submission.timeout);
         if let Some(id) = grant_id.filter(|_| member.is_none() && ledger.cluster.is_some()) {
-            member = Some(read_grant(&session, id, Height(0), timeout).await?.grant.grantee);
+            member = Some(find_grantee(&session, id, timeout).await?);
         }
         let signer = session.load_debit_signer(member, from, timeout).await?;
         let mut call = Call::default();
@@ -118,6 +123,7 @@ impl Arguments {
             call.push_operation(Operation::from_debit(transfer, grant_id), reference.clone());
         }
         if dry_run {
+            check_payable(&session, &signer, submission.deadline)?;
             return print_prediction(&session, &signer, call, timeout).await;
         }
         submission.submit_call(&session, &signer, call).await
@@ -130,7 +136,7 @@ impl SubmissionArguments {
         &self,
         session: &Session,
         signer: &RequestSigner,
-        call: Call,
+        given_call: Call,
     ) -> anyhow::Result<()> {
         if self.skip_paid {
             let advice = "nothing was paid now: --skip-paid is removed from this command. To retry, \
@@ -144,6 +150,15 @@ impl SubmissionArguments {
         };
         let create_file = |path| OutputFile::create(path, is_own_receipt);
         let receipt_file = self.receipt.as_deref().map(create_file).transpose()?;
+        let mut call = given_call.clone();
+        let mut zero_legs = ZeroLegs::remove_from(&mut call);
+        // Files and earlier releases send the legs of zero.
+        if !zero_legs.is_empty()
+            && let Ok(Some(record)) = self.find_saved_record(session, signer).await
+            && record.content_digest == given_call.compute_content_digest()
+        {
+            (call, zero_legs) = (given_call.clone(), ZeroLegs::default());
+        }
         signer.check_operations(call.operations.clone()).with_input_context("cannot sign")?;
         signer.check_rules(&call).with_input_context("cannot sign")?;
         let context = PaymentContext::open(session, signer, self.timeout)?;
@@ -185,12 +200,18 @@ impl SubmissionArguments {
                 let advice = advise_on_expiry(ledger.client()).await;
                 Some(format!("the request expired and never executes; {advice}"))
             }
-            CallEnd::DeadlinePassed => {
+            CallEnd::DeadlinePassed(_) => {
                 result["status"] = "deadline_passed".into();
                 Some("--deadline has passed, so no command with this key ever executes".to_owned())
             }
-            CallEnd::Saved(saved) => describe_result(saved, false, &call, &mut result),
-            CallEnd::SavedEarlier(saved) => describe_result(saved, true, &call, &mut result),
+            CallEnd::Saved(saved) | CallEnd::SavedEarlier(saved) => {
+                let (mut saved, is_earlier) =
+                    (saved.clone(), matches!(end, CallEnd::SavedEarlier(_)));
+                zero_legs.insert_items(&mut saved.outcomes, |&peer| {
+                    ZeroLegs::get_outcome(peer == Outcome::Applied)
+                });
+                describe_result(&saved, is_earlier, &given_call, &mut result)
+            }
         };
         print_payment_result(
             &result,
@@ -213,6 +234,26 @@ impl SubmissionArguments {
             tracing::warn!("after the result: {error}");
         }
         failure.map_or(Ok(()), |message| Err(anyhow!(message)))
+    }
+
+    /// The ledger's record of `--key`, for a command whose call depends on it. Fails if that is unknown.
+    pub async fn find_saved_record(
+        &self,
+        session: &Session,
+        signer: &RequestSigner,
+    ) -> anyhow::Result<Option<Arc<CallRecord>>> {
+        let Some(key) = &self.key else { return Ok(None) };
+        let config = self.retention.create_config(self.get_expiry());
+        let advice = "the result of --key is unknown, so repeat this command";
+        let started = CommandSubmitter::start_synchronized(session, signer, config, self.timeout);
+        let CommandSubmitter { submitter, .. } = &started.await?.context(advice)?;
+        let Some(handle) = submitter.find_call(key, self.timeout).await.context(advice)? else {
+            return Ok(None);
+        };
+        match submitter.wait_for_resolution(&handle, self.timeout).await.context(advice)? {
+            Resolution::Saved(record) => Ok(Some(record)),
+            _ => Ok(None),
+        }
     }
 
     async fn send_with_key(
@@ -292,7 +333,7 @@ impl SubmissionArguments {
             }
             Some(Resolution::Saved(record)) => CallEnd::SavedEarlier(SavedCall::from(&*record)),
             Some(Resolution::Expired | Resolution::Refused(..)) => CallEnd::Expired,
-            Some(Resolution::DeadlinePassed(_)) => CallEnd::DeadlinePassed,
+            Some(Resolution::DeadlinePassed(record)) => CallEnd::DeadlinePassed(UnpaidProof::from_missed_deadline(record.height)),
             Some(Resolution::Unsent(reason)) => bail!(InputError(reason.to_string())),
             Some(Resolution::Conflict(_)) => {
                 bail!(InputError(
@@ -357,25 +398,6 @@ impl SubmissionArguments {
     fn get_expiry(&self) -> Duration {
         DEFAULT_EXPIRY.min(self.timeout * 3 / 4)
     }
-}
-
-/// Fails unless every transfer of `call` would apply.
-async fn print_prediction(
-    session: &Session,
-    signer: &RequestSigner,
-    call: Call,
-    timeout: Duration,
-) -> anyhow::Result<()> {
-    session.refresh_epochs();
-    let operations = signer.check_operations(call.operations).with_input_context("cannot sign")?;
-    let predict =
-        session.client.predict_transfers(signer.member(), &operations, Height(0), timeout);
-    let Prediction { height, transfers } = predict.await?;
-    let would_apply = transfers.iter().all(|transfer| transfer.outcome == Outcome::Applied);
-    let describe = |it: &PredictedTransfer| json!({ "status": it.outcome.as_str(), "shortfall": it.shortfall });
-    let results: Value = transfers.iter().map(describe).collect();
-    print_json(&json!({ "height": height, "would_apply": would_apply, "results": results }))?;
-    would_apply.then_some(()).ok_or_else(|| anyhow!("the ledger would reject the request"))
 }
 
 /// A key names a payment only for one member of one ledger.

@@ -7,9 +7,10 @@ use silverbrook_cli_support::cluster_directory::ClusterDirectory;
 use silverbrook_cli_support::keys::{KeyKind, read_key_file};
 use silverbrook_cli_support::session::Session;
 use silverbrook_client::{Completion, DEFAULT_EXPIRY, get_unix_time_ms};
+use silverbrook_submitter::IdempotencyKey;
 use silverbrook_types::{
-    AccountId, GrantId, GrantTerms, MemberIndex, Operation, Request, RequestId, RequestKey,
-    TransferKey,
+    AccountId, Amount, Call, GrantId, GrantTerms, Height, Lane, MemberIndex, Operation, Request,
+    RequestId, RequestKey, Transfer, TransferKey,
 };
 
 use super::runs::{expect_refusal, post_run};
@@ -189,9 +190,25 @@ fn file_with_a_row_from_a_locked_account_is_not_paid_in_part() {
 fn key_that_was_saved_with_its_zero_leg_returns_its_first_result() {
     let (_machine, workspace) = (lock_machine(), Workspace::new());
     let _devnet = workspace.start_devnet("--accounts 8");
-    // Like the gateways of earlier releases, the command sends such a leg.
+    // The gateways and commands of earlier releases send such a leg.
+    let directory = ClusterDirectory::create(&workspace.get_path("net")).unwrap();
+    let session = Session::open_cluster(&directory).unwrap();
+    let operations = [(1, 5, true), (2, 0, false)].map(|(to, amount, linked)| {
+        let (to, amount) = (AccountId(to), Amount(amount));
+        Operation::Transfer(Transfer { to, amount, linked, ..Transfer::default() })
+    });
+    let key = Some("period".parse::<IdempotencyKey>().unwrap().compute_digest());
+    let call = Call { key, operations: operations.into(), ..Call::default() };
+    let (signer, expiry_ms) = (
+        session.load_signer(Some(MemberIndex(0))),
+        session.client.compute_expiry_ms(DEFAULT_EXPIRY),
+    );
+    let request = signer.unwrap().sign_calls([call], Lane::Keys, Height(0), expiry_ms).unwrap();
+    RUNTIME.block_on(session.client.submit_request(request, DEFAULT_EXPIRY));
     let transfer = "transfer --cluster net --from 0 --to 1 --amount 5 --link 0:2:0 --key period";
-    let height = workspace.expect_json(1, transfer)["height"].take();
+    let mut result = workspace.expect_json(1, transfer);
+    assert!(result["status"] == "invalid" && result["saved_earlier"] == true, "{result}");
+    let height = result["height"].take();
     let (_process, caller) = start_gateway_of(&workspace, 0, "");
     let create_body = |amount| create_settlement(&[(0, 1, amount, None), (0, 2, 0, None)]);
     let saved = caller.post_transfers("period", create_body(5));
