@@ -4,6 +4,6 @@
 
 **Cause.** Only the signer's feed gets a denied debit, which was meant for `no_grant` alone.
 
-**Fix.** Open.
+**Fix.** Only `no_grant` hides a debit from the owner.
 
 **Test:** `payments::closed_payee::feed_of_the_owner_has_a_granted_debit_to_a_payee_with_suspended_deposits`.

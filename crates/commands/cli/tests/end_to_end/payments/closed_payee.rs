@@ -5,7 +5,6 @@ use jiff::{SignedDuration, Timestamp};
 use crate::harness::{Workspace, lock_machine};
 
 #[test]
-#[ignore = "known failure: a file's prediction omits `deposits_suspended` and `retired_account`"]
 fn file_is_not_partly_paid_if_a_payee_has_suspended_deposits() {
     let (_machine, workspace) = (lock_machine(), Workspace::new());
     let _devnet = workspace.start_devnet("--accounts 8");
@@ -20,7 +19,6 @@ fn file_is_not_partly_paid_if_a_payee_has_suspended_deposits() {
 }
 
 #[test]
-#[ignore = "known failure: only the signer's feed has a debit that is denied for its payee"]
 fn feed_of_the_owner_has_a_granted_debit_to_a_payee_with_suspended_deposits() {
     let (_machine, workspace) = (lock_machine(), Workspace::new());
     let _devnet = workspace.start_devnet("--accounts 8");
