@@ -10,7 +10,7 @@ use silverbrook_read_store::{CertifiedState, GenesisFiles, StorageConfig};
 use silverbrook_runtime::NodeError;
 use silverbrook_storage::{
     LockedDirectory, Recovered, Storage, StorageError, check_archive_directory,
-    initialize_archive_directory,
+    initialize_archive_directory, is_pruned,
 };
 use silverbrook_types::{
     CertifiedSeal, Epoch, EpochHistory, GenesisDescriptor, Height, SealError, encode_accounts_file,
@@ -89,7 +89,9 @@ impl MirrorDirectory {
         // An empty directory may be the mount point of an absent volume.
         match check_archive_directory(&archives, genesis_root) {
             Err(StorageError::UninitializedArchiveDirectory { .. }) => {
-                if !is_own_archive && self.get_store_path().exists() {
+                // The store can fill a new directory of its own again, unless it is pruned.
+                let store = self.get_store_path();
+                if store.exists() && (!is_own_archive || is_pruned(&store, genesis_root)?) {
                     let reason = "it has no archives; mount its volume, or move the earlier \
                                   archive directory there";
                     return Err(NodeError::from_file(archives, reason));

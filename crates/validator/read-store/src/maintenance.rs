@@ -106,11 +106,11 @@ pub fn start_maintenance(handles: &Arc<Handles>) -> Result<(), NodeError> {
             let archived = archive_history(&shared, &worker, &directory);
             // Others must not prune on the word of an archivist whose own checks fail.
             let claimed = match archived {
-                Ok(()) => renew_archive_claim(&shared, &worker, &directory),
-                Err(error) => {
+                Err(error) if !is_history_gap(&error) => {
                     shared.storage.set_archive_claim(None);
                     Err(error)
                 }
+                archived => archived.and(renew_archive_claim(&shared, &worker, &directory)),
             };
             claimed.and(derive_archived_quotas(&shared, &worker, &directory))
         },
@@ -192,7 +192,9 @@ fn archive_history(
     let checked = worker.run_task(move |progress| {
         check_archives(&data_dir, &chain, (&archives, max_age), progress)
     });
-    let exported = checked.and(exported).inspect_err(|_| handles.storage.set_archive_claim(None));
+    if checked.is_err() {
+        handles.storage.set_archive_claim(None);
+    }
     let policy = adjust_policy(handles, config.create_prune_policy())?;
     let (data_dir, chain, archives) = copy_inputs();
     let is_mirror = handles.validator.is_none();
@@ -200,11 +202,22 @@ fn archive_history(
         let copies = if is_mirror { Copies::Mirrored(&archives) } else { Copies::Local(&archives) };
         prune_history(&data_dir, &chain, copies, policy, progress)
     });
-    let (new_archives, pruned) = (exported?.archives.len(), pruned?);
+    let (new_archives, pruned) = match (checked, exported, pruned) {
+        (Ok(()), Ok(exported), Ok(pruned)) => (exported.archives.len(), pruned),
+        (checked, exported, pruned) => {
+            let errors = [checked.err(), exported.err(), pruned.err()].into_iter().flatten();
+            return errors.min_by_key(is_history_gap).map_or(Ok(()), Err);
+        }
+    };
     if new_archives > 0 || pruned.pruned_heights > 0 {
         tracing::info!(new_archives, first_height = %pruned.first_height, limited_by = ?pruned.limited_by, "archived the history");
     }
     Ok(())
+}
+
+/// Whether `error` concerns only `data_dir`, and says nothing about the archives.
+fn is_history_gap(error: &StorageError) -> bool {
+    matches!(error, StorageError::Missing { .. } | StorageError::DamagedTail { .. })
 }
 
 fn adjust_policy(handles: &Handles, mut policy: PrunePolicy) -> Result<PrunePolicy, StorageError> {

@@ -15,7 +15,7 @@ use crate::checked_files::CheckedFiles;
 use crate::disk::{Directory, TEMPORARY_SUFFIX, format_range_name};
 use crate::frame::has_magic;
 use crate::history::{History, get_last_height};
-use crate::outputs::record_output;
+use crate::outputs::{is_recorded, record_output};
 use crate::snapshot::DAMAGED_SUFFIX;
 use crate::{ArchiveReader, ArchiveSet, ArchiveSummary, Progress, Result, StorageError};
 
@@ -50,12 +50,13 @@ pub fn extend_archives(
     let mut archived = ArchiveSet::list(archive_directory, epochs)?.list_heights();
     let retained = history.get_retained();
     // The manifest comes first, so that an interrupted export hides no new gap.
-    update_manifest(&directory, &archived, retained.end)?;
+    let is_first_use = !is_recorded(&history.root, archive_directory)?;
+    update_manifest(&directory, &archived, retained.end, is_first_use)?;
     record_output(&history.root, archive_directory);
     let unarchived = archived.gaps(&retained).collect();
     let archives = write_heights(&history, epochs, unarchived, archive_directory, progress)?;
     archived.extend(archives.iter().map(get_heights));
-    let expected = update_manifest(&directory, &archived, retained.end)?;
+    let expected = update_manifest(&directory, &archived, retained.end, false)?;
     let gaps = history.list_gaps_below(get_last_height(&history.list_held()).next().0);
     if let Some(missing) = gaps.iter().find_map(|gap| archived.gaps(gap).next()) {
         return Err(StorageError::Missing { height: Height(missing.start) });

@@ -5,6 +5,7 @@ use std::sync::atomic::Ordering;
 
 use silverbrook_types::{FinalityCertificate, Height, SignedProof, encode};
 
+use crate::error::IoContext;
 use crate::segment::SegmentWriter;
 use crate::{Result, StagedHistory, Storage};
 
@@ -60,6 +61,16 @@ impl Storage {
     /// as pruned, and are no longer gaps. Those that are stored, now or later, stay readable.
     pub fn mark_gaps_pruned(&self, end: Height) -> Result<()> {
         self.store.history.mark_gaps_pruned(end)
+    }
+
+    /// Whether the free space is below both a tenth of the disk and the size of the history. A backfill then
+    /// fetches no height that it may omit.
+    pub fn is_disk_low(&self) -> Result<bool> {
+        let (path, history) = (&self.store.root.path, &self.store.history);
+        let (available_bytes, total_bytes) =
+            (self.store.options.read_disk_space)(path).context("inspect", path)?;
+        Ok(available_bytes < total_bytes / 10
+            && available_bytes < history.log.estimate_bytes(history.get_retained_through_stored()))
     }
 
     /// The finalized heights above the aggregate, in increasing order, whose proofs are lost.

@@ -90,6 +90,7 @@ pub use recovery::Recovered;
 pub use restart::{
     ApprovalEvidence, ApprovalLog, LockedDirectory, StoredLedger, VotingBan, VotingIdentity,
 };
+pub use retention::is_pruned;
 pub use snapshot::{
     SNAPSHOT_CHUNK_ACCOUNTS, SNAPSHOT_CHUNK_GRANTS, Snapshot, SnapshotChunk,
     count_snapshot_operations, is_snapshot_due,

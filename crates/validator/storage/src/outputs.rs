@@ -23,10 +23,15 @@ pub fn forget_output(
     list_spellings(output)?.iter().try_for_each(|path| records.remove(&format_name(path)))
 }
 
+/// Whether the data directory `root` has used `output`.
+pub(crate) fn is_recorded(root: &Directory, output: &Path) -> Result<bool> {
+    let names = root.get_child(OUTPUTS_NAME).list()?;
+    Ok(list_spellings(output)?.iter().any(|path| names.contains(&format_name(path))))
+}
+
 /// Call it if `output` is absent or empty. Fails if the data directory `root` has used it.
 pub(crate) fn check_first_use(root: &Directory, output: &Path) -> Result<()> {
-    let names = root.get_child(OUTPUTS_NAME).list()?;
-    match list_spellings(output)?.iter().any(|path| names.contains(&format_name(path))) {
+    match is_recorded(root, output)? {
         true => Err(StorageError::AbsentOutput { path: output.to_owned() }),
         false => Ok(()),
     }

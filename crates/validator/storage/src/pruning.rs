@@ -61,8 +61,8 @@ pub enum PruneLimit {
     Snapshot,
     /// No archive holds it.
     Archive,
-    /// The own log lacks it: the disk is full, a backfill is incomplete, or no validator of this release has
-    /// recorded its member.
+    /// The own log lacks it: no validator of this release has recorded its member, or there are no local
+    /// archives, and the disk is full or a backfill is incomplete.
     OwnLog,
 }
 
@@ -146,14 +146,22 @@ pub fn prune_history(
     let history = History::open_read_only(&root)?;
     let archived_end = find_archived_end(&history, &archived)?;
     let selected_height = limit.min(archived_end).max(history.get_first_height());
-    let first_height = match copies {
-        Copies::Mirrored(_) => selected_height,
-        _ => prepare_pruning(&history, (epochs, archives.as_ref()), selected_height, progress)?,
+    let complete_own_log = |history: &History| match copies {
+        Copies::Mirrored(_) => Ok(selected_height),
+        _ => prepare_pruning(history, (epochs, archives.as_ref()), selected_height, progress),
+    };
+    // Only pruning frees a full disk, and the verified archives can supply the pages afterwards.
+    let (first_height, is_own_log_deferred) = match complete_own_log(&history) {
+        Err(error) if error.is_disk_full() && archives.is_some() => (selected_height, true),
+        result => (result?, false),
     };
     if first_height > history.get_first_height() {
         write_retention(&history, first_height)?;
     }
     history.log.remove_below(first_height.0)?;
+    if is_own_log_deferred {
+        complete_own_log(&History::open_read_only(&root)?)?;
+    }
     Ok(PruneSummary {
         first_height: first_height.max(first_unpruned),
         pruned_heights: first_height.0.saturating_sub(first_unpruned.0),

@@ -16,6 +16,7 @@ use crate::archive::report_progress;
 use crate::disk::Directory;
 use crate::error::tolerate_loss;
 use crate::frame::{is_value_intact, read_value, write_value};
+use crate::snapshot::DAMAGED_SUFFIX;
 use crate::{Progress, Result, Snapshot, Storage, StorageError};
 
 pub(crate) const QUOTAS_NAME: &str = "quotas";
@@ -55,7 +56,9 @@ impl Storage {
         let (directory, name) =
             (self.get_quota_directory(), format_name(&seal.ok_or_else(missing)?));
         match read_value(&directory, &name) {
-            Err(StorageError::Damaged { .. }) => directory.remove(&name).and(Err(missing())),
+            Err(StorageError::Damaged { .. }) => {
+                quarantine_file(&directory, &name).and(Err(missing()))
+            }
             result => tolerate_loss(result)?.ok_or_else(missing),
         }
     }
@@ -147,12 +150,19 @@ impl Storage {
         Ok(false)
     }
 
-    /// Their seals then show in [`Self::list_seals_without_quotas`].
-    pub(crate) fn remove_damaged_quotas(&self) -> Result<()> {
+    /// Renames the damaged files, whose seals then show in [`Self::list_seals_without_quotas`]. Renames
+    /// back those whose read error has ended.
+    pub(crate) fn check_quota_files(&self) -> Result<()> {
         let directory = self.get_quota_directory();
-        for name in list_quota_files(&directory)? {
-            if !is_value_intact(&directory, &name)? {
-                directory.remove(&name)?;
+        for name in directory.list()? {
+            if let Some(original_name) = name.strip_suffix(DAMAGED_SUFFIX) {
+                if is_value_intact(&directory, original_name)? {
+                    directory.remove(&name)?;
+                } else if is_value_intact(&directory, &name)? {
+                    directory.rename(&name, original_name)?;
+                }
+            } else if name.parse::<Digest>().is_ok() && !is_value_intact(&directory, &name)? {
+                quarantine_file(&directory, &name)?;
             }
         }
         Ok(())
@@ -176,6 +186,10 @@ impl Snapshot {
         self.quotas = quotas;
         true
     }
+}
+
+fn quarantine_file(directory: &Directory, name: &str) -> Result<()> {
+    directory.rename(name, &format!("{name}{DAMAGED_SUFFIX}"))
 }
 
 /// Omits the temporary files of a running validator.

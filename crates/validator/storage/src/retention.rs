@@ -1,12 +1,13 @@
 //! Which absent heights were pruned deliberately. Every other absent height is missing.
 
 use std::ops::Range;
+use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use itertools::Itertools;
 use parking_lot::{RwLock, RwLockUpgradableReadGuard};
 use rangemap::RangeSet;
-use silverbrook_types::Height;
+use silverbrook_types::{GenesisRoot, Height};
 
 use crate::Result;
 use crate::disk::Directory;
@@ -112,6 +113,11 @@ impl History {
         *RwLockUpgradableReadGuard::upgrade(current) = updated;
         Ok(())
     }
+}
+
+/// Whether `data_directory` has pruned any height.
+pub fn is_pruned(data_directory: &Path, genesis_root: GenesisRoot) -> Result<bool> {
+    Ok(read_first_height(&Directory::new(data_directory, genesis_root))? > 1)
 }
 
 /// Records that exactly the heights of `pruned` are pruned, in a directory that no validator has open.

@@ -31,7 +31,8 @@ impl Storage {
         let proof_sizes = self.get_unaggregated().map(|at| read_entry(&self.store.proofs, at));
         let heights = (start..retained.end).chain(retained.start..start);
         let batch_sizes = heights.map(|height| -> Result<_> { read_entry(&history.log, height) });
-        let mut result = self.repair_metadata().and(self.recheck_damage());
+        let mut result =
+            self.repair_voting_log().and(self.repair_metadata()).and(self.recheck_damage());
         for size in itertools::chain!(snapshot_sizes, proof_sizes, batch_sizes) {
             let byte_count = *size.as_ref().unwrap_or(&0);
             result = result.and(size.map(drop));
@@ -50,11 +51,10 @@ impl Storage {
             true => Ok(()),
             false => write_value(root, MARKER_NAME, &()).map(drop),
         };
-        self.repair_voting_log()
-            .and(repair_marker())
+        repair_marker()
             .and(history.repair_retention())
             .and(self.read_aggregate().map(drop))
-            .and(self.remove_damaged_quotas())
+            .and(self.check_quota_files())
             .and(self.repair_log(&history.log))
             .and(self.repair_log(&self.store.proofs))
             .and(self.repair_own_log())

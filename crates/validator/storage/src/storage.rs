@@ -1,6 +1,7 @@
 //! The handle to a data directory: opening it, appending records and reading by height.
 
 use std::collections::BTreeSet;
+use std::io;
 use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
@@ -50,6 +51,8 @@ pub struct Options {
     pub min_table_interval_bytes: u64,
     /// Runs first on each thread that maintains the index, for example to lower its priority.
     pub prepare_worker: fn(),
+    /// Returns the available and the total bytes of the file system of a path.
+    pub read_disk_space: fn(&Path) -> io::Result<(u64, u64)>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
@@ -110,6 +113,9 @@ impl Default for Options {
             index_buffer_entries: 1 << 18,
             min_table_interval_bytes: 256 << 20,
             prepare_worker: || {},
+            read_disk_space: |path| {
+                fs4::statvfs(path).map(|it| (it.available_space(), it.total_space()))
+            },
         }
     }
 }

@@ -7,6 +7,9 @@
 //!    once enough peers have answered and none is still supplying any. A later round still fetches
 //!    them, but no peer can turn them into gaps again, and so make this validator unready.
 //!
+//! One peer that never prunes must not fill the disk. So once that is low, a round omits the heights
+//! that the archivists hold or `f + 1` peers have pruned.
+//!
 //! Fewer than `f + 1` validators may ever have had the heights before a restart, or before the
 //! committee tripled. If a quorum lacks those, one peer that has pruned them suffices for step 3.
 
@@ -77,10 +80,14 @@ impl Client<'_> {
     ) -> Result<(), SyncError> {
         let mut inventories = self.collect_inventories(max_faulty)?;
         let mut pruned_end = find_pruned_end(&inventories, max_faulty);
-        self.fetch_claimed(&inventories, max_faulty + 1, is_interrupted)?;
+        let mut optional_end = self.storage.get_prunable_gap_height().next();
+        if inventories.len() >= min_answer_count {
+            optional_end = optional_end.max(pruned_end);
+        }
+        self.fetch_claimed(&inventories, max_faulty + 1, optional_end, is_interrupted)?;
         let absent = self.storage.list_absent();
         loop {
-            match self.fetch_claimed(&inventories, 1, is_interrupted) {
+            match self.fetch_claimed(&inventories, 1, optional_end, is_interrupted) {
                 // A peer that stalls after it has supplied a batch may continue in the next round.
                 Err(SyncError::MissingBatch(height)) if self.storage.list_absent() == absent => {
                     inventories.retain(|_, inventory| !inventory.contains(height));
@@ -104,11 +111,13 @@ impl Client<'_> {
         self.storage.list_gaps().first().is_some_and(|gap| gap.start < end)
     }
 
-    /// Fetches every absent height that at least `min_claims` peers claim.
+    /// Fetches every absent height that at least `min_claims` peers claim. If the disk is low, those below
+    /// `optional_end` count as pruned instead.
     fn fetch_claimed(
         &self,
         inventories: &Inventories,
         min_claims: usize,
+        optional_end: Height,
         is_interrupted: &dyn Fn() -> bool,
     ) -> Result<(), SyncError> {
         let claimed = list_claimed(inventories, min_claims);
@@ -119,6 +128,13 @@ impl Client<'_> {
             || if is_interrupted() { Err(SyncError::Interrupted) } else { Ok(()) };
         while let Some(heights) = select_step(&self.storage.list_absent(), &claimed) {
             check_interrupt()?;
+            if heights.end <= optional_end && self.storage.is_disk_low()? {
+                if self.has_gap_below(optional_end) {
+                    self.storage.mark_gaps_pruned(optional_end)?;
+                    tracing::warn!(first_height = %optional_end, "the disk has no space for the earlier history, which archives hold");
+                }
+                break;
+            }
             let mut staged = self.storage.stage_history()?;
             let result = self.fetch_batches(heights, &has_height, |finalized| {
                 staged.push(finalized)?;

@@ -3,6 +3,7 @@
 #[cfg(feature = "adversary")]
 mod archivists;
 mod disasters;
+mod last_copies;
 mod lost_heights;
 pub mod pruning;
 mod repeated_restarts;

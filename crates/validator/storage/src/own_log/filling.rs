@@ -85,7 +85,8 @@ pub(super) fn list_required_heights(
 
 /// Makes the own log hold, durably, all that `history` and `archives` have of the heights below
 /// `first_height`. Returns the height below which the history may be pruned. That is lower if the
-/// member is unknown, the disk is full, or the log lacks a height that peers may still supply.
+/// member is unknown, or if there are no `archives` and either the disk is full or the log lacks a height
+/// that peers may still supply. With `archives` it fails on a full disk.
 pub(crate) fn prepare_pruning(
     history: &History,
     (epochs, archives): (&EpochHistory, Option<&ArchiveSet>),
@@ -106,7 +107,7 @@ pub(crate) fn prepare_pruning(
         log.verify_segments(kept_height.0..end, |_| report_progress(progress, first_height))?;
     }
     match log.fill_gaps(history, archives, heights.clone(), progress) {
-        Err(error) if error.is_disk_full() => {
+        Err(error) if error.is_disk_full() && archives.is_none() => {
             if let Some(gap) = log.list_gaps(kept_height.0.max(heights.start)..end).first() {
                 let start = find_replay_start(history, &(kept_height.0..end), gap.start)?;
                 return Ok(first_height.min(Height(start)));

@@ -6,7 +6,7 @@
 //!
 //! Invariants:
 //! - Pages derive from certified batches in the background. No append waits for them.
-//! - A batch is pruned only after its page is durable.
+//! - A batch is pruned only after its page is durable, or on a full disk after a local archive is verified.
 //! - A damaged page becomes a gap, which the history or an archive fills again. Its file is renamed only
 //!   after the other pages are durable elsewhere, and is never deleted.
 

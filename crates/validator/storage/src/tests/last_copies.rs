@@ -33,14 +33,15 @@ fn export_heights(ledger: &Ledger, source: &Validator, first: u64, last: u64, pa
 }
 
 #[test]
-fn transient_read_error_loses_no_page_batch_or_snapshot() {
+fn transient_read_error_loses_no_page_batch_snapshot_or_quotas() {
     let ledger = Ledger::generate(60, 3);
     let validator = create_pruned_validator(&ledger, 61).reopen();
     let (data, storage) = (validator.directory.path(), &validator.storage);
     storage.start_own_log(MEMBER).unwrap();
+    storage.write_replaced_quotas(ledger.get_batch(50).header(), &[], &[1; 100]).unwrap();
     let mut files = list_files(data);
     files.retain(|file| {
-        [OWN_LOG_NAME, "history", "snapshots"].iter().any(|it| file.starts_with(it))
+        [OWN_LOG_NAME, "history", "snapshots", "quotas"].iter().any(|it| file.starts_with(it))
     });
     let sectors = files.iter().map(|file| (data.join(file), 300..u64::MAX));
     _ = run_with_unreadable(sectors, || scan_storage(storage));
@@ -49,6 +50,9 @@ fn transient_read_error_loses_no_page_batch_or_snapshot() {
     assert_eq!(
         (storage.list_gaps(), storage.list_snapshots().unwrap()),
         (vec![], vec![Height(56)])
+    );
+    assert!(
+        files.iter().filter(|file| file.starts_with("quotas")).all(|it| data.join(it).exists())
     );
     check_own_history(&ledger, storage);
 }
@@ -276,4 +280,27 @@ fn refill_completes_the_own_log_at_every_stage_of_a_recovery() {
         restored.storage.check_own_log(&ledger.epochs).unwrap();
         check_own_history(&ledger, &restored.storage);
     }
+}
+
+#[test]
+fn first_export_to_archives_without_a_manifest_names_a_gap_between_them() {
+    let ledger = Ledger::generate(100, 1);
+    let (source, earlier) = (Validator::new(&ledger, 1..101, 100), TempDir::new().unwrap());
+    for (first, last) in [(1, 20), (41, 100)] {
+        export_heights(
+            &ledger,
+            &source,
+            first,
+            last,
+            &earlier.path().join(format!("{first}.archive")),
+        );
+    }
+    source.archive_and_prune(PRUNE_ALL);
+    let export = || {
+        extend_archives(source.directory.path(), &ledger.epochs, earlier.path(), IGNORE_PROGRESS)
+    };
+    let message = export().unwrap_err().to_string();
+    assert!(message.contains("heights 21 to 40 are gone"), "{message}");
+    fs::remove_file(earlier.path().join(".heights")).unwrap();
+    assert_eq!(export().unwrap().pruned_heights, 20);
 }

@@ -218,3 +218,18 @@ fn validator_that_starts_below_a_gap_serves_and_completes_its_later_heights() {
     assert_eq!(storage.find_resumable_height().unwrap(), Some(Height(21)));
     assert_eq!(storage.recover().unwrap().state.finalized, Some(source.get_certificate(30)));
 }
+
+#[test]
+fn peer_that_never_prunes_does_not_fill_a_low_disk() {
+    let source = Source::generate(250, None);
+    let (directory, storage) = sync_storage(&source);
+    drop(storage);
+    let options = Options { read_disk_space: |_| Ok((1, 1000)), ..Options::default() };
+    let (storage, _) =
+        Storage::open(directory.path(), source.epochs.genesis_root(), options).unwrap();
+    for _ in 0..2 {
+        run_backfill(&source, &storage, &[PRUNED, PRUNED, HONEST]);
+        assert_eq!(storage.list_absent(), [Height(1)..PRUNED_END]);
+        assert_eq!(storage.list_gaps(), []);
+    }
+}

@@ -224,6 +224,13 @@ fn mirror_prunes_old_heights_and_still_dumps_them() {
     });
     assert_eq!(read_dump(), expected);
     mirror.kill();
+    let [archives, moved] = ["mirror/archives", "moved"].map(|name| workspace.get_path(name));
+    std::fs::rename(&archives, &moved).unwrap();
+    let mut refused = workspace
+        .start_command(&format!("mirror --data-dir mirror --listen 127.0.0.1:0 {arguments}"));
+    assert_ne!(refused.wait_for_exit(), Some(0));
+    assert!(refused.read_log().contains("it has no archives"), "{}", refused.read_log());
+    std::fs::rename(moved, archives).unwrap();
     Mirror::start(&workspace, arguments).wait_for_height(save_transfer(2));
     assert_eq!(read_dump(), expected);
 }

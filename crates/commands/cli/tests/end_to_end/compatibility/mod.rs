@@ -5,6 +5,7 @@ mod create;
 mod grants;
 mod history;
 mod keys;
+mod new_member;
 mod outputs;
 mod own_log_gap;
 mod payments;

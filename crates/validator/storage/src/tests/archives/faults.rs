@@ -8,6 +8,7 @@ use silverbrook_types::*;
 use crate::pruning::DAY_MS;
 use crate::tests::faults::run_on_full_disk;
 use crate::tests::fixture::*;
+use crate::tests::own_log::{check_own_history, open_with_log};
 use crate::tests::scan::repair::damage_height;
 use crate::tests::validator::{PRUNE_ALL, Validator};
 use crate::*;
@@ -51,10 +52,12 @@ fn heights_that_a_backfill_adds_during_a_prune_are_kept() {
 }
 
 #[test]
-fn pruning_frees_space_on_a_full_disk_as_far_as_the_own_log_is_durable() {
+fn pruning_frees_space_on_a_full_disk_and_keeps_the_own_history() {
     let ledger = Ledger::generate(100, 3);
     // Height 56 is the last checkpoint from which the history continues an own log that ends at 60.
-    for (own_log_height, expected) in [(100, Height(87)), (60, Height(56))] {
+    for (own_log_height, has_archives, expected) in
+        [(100, true, 87), (60, true, 87), (100, false, 87), (60, false, 56)]
+    {
         let validator = Validator::new(&ledger, 1..own_log_height + 1, own_log_height);
         validator.storage.start_own_log(silverbrook_types::MemberIndex(0)).unwrap();
         finish_maintenance(&validator.storage);
@@ -65,12 +68,15 @@ fn pruning_frees_space_on_a_full_disk_as_far_as_the_own_log_is_durable() {
         drop(storage);
         let (data, epochs) = (directory.path(), &ledger.epochs);
         extend_archives(data, epochs, archives.path(), IGNORE_PROGRESS).unwrap();
-        run_on_full_disk(|| {
-            prune_history(data, epochs, Copies::Local(archives.path()), PRUNE_ALL, IGNORE_PROGRESS)
-        })
-        .unwrap();
-        let (storage, _) = ledger.open(data);
-        assert_eq!((storage.find_first_unpruned(), storage.list_gaps()), (expected, vec![]));
+        let copies = match has_archives {
+            true => Copies::Local(archives.path()),
+            false => Copies::Attested(Height(100)),
+        };
+        run_on_full_disk(|| prune_history(data, epochs, copies, PRUNE_ALL, IGNORE_PROGRESS))
+            .unwrap();
+        let storage = open_with_log(&ledger, data);
+        assert_eq!((storage.find_first_unpruned().0, storage.list_gaps()), (expected, vec![]));
+        check_own_history(&ledger, &storage);
     }
 }
 
