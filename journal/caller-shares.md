@@ -5,12 +5,14 @@ Testers stopped or exhausted a server in five ways, each within the stated limit
 | Resource | Shared by |
 | --- | --- |
 | Running calls | `CallPermits`, by `CallerId`. A gateway's caller is a token's name |
-| Bodies of running calls | The same permits, one for each 2 KiB |
+| Bodies of running calls | `CallPermits` of their own, one for each 2 KiB |
 | Connections and buffered bytes | The registry closes a connection of the largest `CallerId`, and no longer only of the largest address |
 | Blocking threads, and pages of key lanes | A `FairSemaphore` in front of the runtime's own queue |
 
 **Bodies.** Keeping a body's charge against `max_buffered_bytes` was rejected by reading. That limit closes connections, and 2,000 full submissions behind one load balancer would reach it in plain use.
 Permits refuse one call instead, and already have a reserve for light callers.
+A first version counted bodies as calls. Two members could then push a validator into that reserve, where a share of 47 permits refuses every request of over 94 KiB.
+So bodies have their own permits, and a caller that holds none may take one body of any size.
 
 **Lane reads.** Sending old pages to the bulk threads was rejected by reading, because those wait for proofs, and a gateway with a new cache would catch up slowly under load.
 

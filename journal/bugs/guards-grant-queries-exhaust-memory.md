@@ -4,6 +4,6 @@
 
 **Cause.** The route did not bound the keys, and no limit counted the bytes of a waiting call.
 
-**Fix.** Over 2,048 keys get 400. Bodies count as running calls, which also bounds payment searches and mirrors.
+**Fix.** Over 2,048 keys get 400. The bodies of running calls have a limit of 128 MiB, which also bounds payment searches and mirrors.
 
 **Test:** `grant_query_with_too_many_keys_is_refused_before_it_waits`.

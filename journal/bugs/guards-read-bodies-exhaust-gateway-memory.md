@@ -4,6 +4,6 @@
 
 **Cause.** A complete body was no longer charged, although its call kept it.
 
-**Fix.** The shared server discards the body of a GET. Each 2 KiB of any other count as a running call until the handler ends, so bodies take at most 128 MiB.
+**Fix.** The shared server discards the body of a GET. Any other counts against 128 MiB until its handler ends, of which one caller may have half.
 
-**Test:** `body_of_a_read_is_discarded`, `token_that_fills_its_share_with_bodies_is_refused_on_every_route_and_another_on_none`.
+**Test:** `body_of_a_read_is_discarded`, `token_that_fills_its_share_is_refused_on_every_route_and_another_on_none`.

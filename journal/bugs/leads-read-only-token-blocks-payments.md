@@ -6,4 +6,4 @@
 
 **Fix.** Each token name is a caller, for calls, connections and buffered bytes.
 
-**Test:** `token_that_fills_its_share_with_bodies_is_refused_on_every_route_and_another_on_none`, `connections_of_one_caller_leave_room_for_another_at_the_same_address`.
+**Test:** `token_that_fills_its_share_is_refused_on_every_route_and_another_on_none`, `connections_of_one_caller_leave_room_for_another_at_the_same_address`.

@@ -23,7 +23,7 @@ use crate::{CallClass, CallerId, CredentialCheck, Peer, get_address_prefix};
 const RETRY_AFTER_MS: u64 = 250;
 /// The future and header map of a request or response.
 const MESSAGE_OVERHEAD_BYTES: usize = 2 << 10;
-const BYTES_PER_PERMIT: usize = 2 << 10;
+pub(crate) const BYTES_PER_PERMIT: usize = 2 << 10;
 /// A shorter response to a read is never replaced by a refusal.
 const MIN_REFUSABLE_BYTES: u64 = 8 << 10;
 
@@ -60,8 +60,10 @@ impl Context {
                 if is_read {
                     self.check_unsent_bytes(&call.0)?;
                 }
-                let permit =
-                    self.acquire_permit(class, peer, &head, head_bytes, body.capacity())?;
+                let permit = (
+                    self.acquire_permit(class, peer, &head, head_bytes)?,
+                    self.acquire_body_permit(class, &head, body.capacity())?,
+                );
                 let mut request = Request::from_parts(head, Body::from(body));
                 DefaultBodyLimit::disable().apply(&mut request);
                 // A router is always ready, so it needs no `poll_ready`.
@@ -128,7 +130,6 @@ impl Context {
         peer: Peer,
         head: &Parts,
         head_bytes: usize,
-        body_bytes: usize,
     ) -> Result<Option<CallPermit>, Problem> {
         let address = Some(CallerId::Address(get_address_prefix(peer.address)));
         let (permits, caller) = match class {
@@ -139,10 +140,20 @@ impl Context {
                 (&self.authenticated_permits, head.extensions.get().copied())
             }
         };
-        // A handler may keep its body, or what it decodes from it, while it waits. The few anonymous
-        // calls are bounded by `max_body_bytes`.
-        let body_bytes = if class == CallClass::Authenticated { body_bytes } else { 0 };
-        permits.try_acquire(caller, 1 + (head_bytes + body_bytes) / BYTES_PER_PERMIT).map(Some)
+        permits.try_acquire(caller, 1 + head_bytes / BYTES_PER_PERMIT).map(Some)
+    }
+
+    /// A handler may keep its body, or what it decodes from it, while it waits. The few anonymous calls
+    /// are bounded by `max_body_bytes`.
+    fn acquire_body_permit(
+        &self,
+        class: CallClass,
+        head: &Parts,
+        body_bytes: usize,
+    ) -> Result<Option<CallPermit>, Problem> {
+        let (caller, count) = (head.extensions.get().copied(), body_bytes / BYTES_PER_PERMIT);
+        let is_counted = class == CallClass::Authenticated && count > 0;
+        is_counted.then(|| self.body_permits.try_acquire(caller, count)).transpose()
     }
 
     fn check_unsent_bytes(&self, usage: &ConnectionUsage) -> Result<(), Problem> {

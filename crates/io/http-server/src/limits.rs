@@ -10,12 +10,14 @@ const CONNECTIONS_PER_OVERFLOW_CONNECTION: usize = 16;
 pub struct ServerLimits {
     pub max_connections: usize,
     pub max_connections_per_address: usize,
-    /// Authenticated calls whose handlers are running. Each further 2 KiB of a call's headers and body
-    /// count as another call.
+    /// Authenticated calls whose handlers are running. Each further 2 KiB of a call's headers count
+    /// as another call.
     pub max_calls: usize,
     /// The same for each class of anonymous calls. One address may have half of them.
     pub max_anonymous_calls: usize,
     pub max_body_bytes: usize,
+    /// The bodies of the authenticated calls whose handlers are running, each rounded down to 2 KiB.
+    pub max_open_body_bytes: usize,
     /// Incomplete requests, unsent responses and stream tables of all connections. Past it, the
     /// connections that hold the most are closed.
     pub max_buffered_bytes: usize,
@@ -67,6 +69,7 @@ impl Default for ServerLimits {
             max_calls: 65_536,
             max_anonymous_calls: 256,
             max_body_bytes: 1 << 20,
+            max_open_body_bytes: 128 << 20,
             max_buffered_bytes: 192 << 20,
             max_unsent_bytes: 32 << 20,
             body_timeout: Duration::from_secs(20),

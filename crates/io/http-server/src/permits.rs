@@ -1,7 +1,7 @@
 //! A limit on concurrent calls that a few callers cannot use up.
 //!
 //! One caller may hold half of the permits. The last quarter is only for callers that hold less than
-//! an equal share of it.
+//! an equal share of it, or nothing.
 
 use std::collections::HashMap;
 use std::collections::hash_map::Entry;
@@ -69,7 +69,7 @@ impl CallPermits {
                 true => (reserve / RESERVE_SHARE_COUNT).max(1),
                 false => max_count.div_ceil(2),
             };
-            if own_count + count > share {
+            if own_count > 0 && own_count + count > share {
                 let detail =
                     format!("{name} is {max_count}, and this caller's share of {share} is in use");
                 return Err(create_overload_problem(detail));
@@ -101,6 +101,16 @@ impl Drop for CallPermit {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn two_callers_leave_room_for_one_large_call_of_each_other_caller() {
+        let permits = CallPermits::new("max_open_body_bytes", 65_536);
+        let acquire = |caller, count| permits.try_acquire(Some(CallerId::Key([caller; 32])), count);
+        let _held = [acquire(0, 32_768).unwrap(), acquire(1, 16_384).unwrap()];
+        // The largest request has 244 KiB.
+        let _large = Vec::from_iter((2..=133).map(|caller| acquire(caller, 122).unwrap()));
+        assert!(acquire(2, 1).is_err());
+    }
 
     #[test]
     fn third_of_400_callers_leaves_a_permit_for_another() {

@@ -11,6 +11,7 @@ use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
+use crate::call::BYTES_PER_PERMIT;
 use crate::connection::Connection;
 use crate::permits::CallPermits;
 use crate::registry::Registry;
@@ -39,6 +40,7 @@ pub(crate) struct Context {
     pub application: Arc<dyn Application>,
     pub router: Router,
     pub authenticated_permits: CallPermits,
+    pub body_permits: CallPermits,
     pub anonymous_permits: CallPermits,
     pub reserved_permits: CallPermits,
     pub is_stopping: watch::Sender<bool>,
@@ -75,6 +77,10 @@ impl Server {
             application,
             router,
             authenticated_permits: CallPermits::new("the limit of calls", limits.max_calls),
+            body_permits: CallPermits::new(
+                "the limit of bodies, in units of 2 KiB,",
+                limits.max_open_body_bytes / BYTES_PER_PERMIT,
+            ),
             anonymous_permits: create_anonymous_permits(),
             reserved_permits: create_anonymous_permits(),
             is_stopping: watch::Sender::new(false),

@@ -34,7 +34,7 @@ fn use_http2(caller: Caller) -> Caller {
 }
 
 #[test]
-fn token_that_fills_its_share_with_bodies_is_refused_on_every_route_and_another_on_none() {
+fn token_that_fills_its_share_is_refused_on_every_route_and_another_on_none() {
     let workspace = create_workspace();
     let [token, other_token] =
         ["dashboard --read-only", "desk"].map(|it| add_token(&workspace, it));
@@ -42,15 +42,28 @@ fn token_that_fills_its_share_with_bodies_is_refused_on_every_route_and_another_
     let (other, caller) = (Caller { token: other_token, ..caller.clone() }, use_http2(caller));
     let calls = [&caller, &other].map(|caller| list_calls(caller, "unknown=1"));
     let query = "min_height=999&wait_ms=60000";
-    let start_waiting_call = |body_length: usize| {
-        let body = create_body(0, 1, 1).to_string() + &" ".repeat(body_length);
-        RUNTIME.spawn(send_call(caller.create_post(&format!("{DRY_RUN}?{query}"), "", body)))
+    let create_large_call = |caller: &Caller, query: &str| {
+        let body = create_body(0, 1, 1).to_string() + &" ".repeat(1_000_000);
+        caller.create_post(&format!("{DRY_RUN}?{query}"), "", body)
     };
-    // Half of the 65,536 calls, at 2 KiB each.
-    let mut waiting = Vec::from_iter((0..66).map(|_| start_waiting_call(1_000_000)));
-    wait_until("the share is used up", || {
-        waiting.extend((0..50).map(|_| start_waiting_call(0)));
-        assert!(waiting.len() < 10_000, "the bodies do not count");
+    let mut waiting = Vec::new();
+    wait_until("the share of bodies is used up", || {
+        waiting.push(RUNTIME.spawn(send_call(create_large_call(&caller, query))));
+        assert!(waiting.len() < 200, "over 64 MiB of bodies are admitted");
+        send_once(create_large_call(&caller, "unknown=1"))["code"] == "overloaded"
+    });
+    assert_eq!(send_once(create_large_call(&other, "unknown=1"))["code"], "malformed");
+
+    // Half of the 65,536 calls. With its header, a read counts as up to 8.
+    let mut start_reads = |count, header_length| {
+        let read = caller.create_get(&format!("/v1/accounts/0?{query}"));
+        let read = read.header("padding", "0".repeat(header_length));
+        waiting.extend((0..count).map(|_| RUNTIME.spawn(send_call(read.try_clone().unwrap()))));
+        assert!(waiting.len() < 16_000, "over 32,768 calls are admitted");
+    };
+    start_reads(4096, 14 << 10);
+    wait_until("the share of calls is used up", || {
+        start_reads(8, 0);
         caller.get_json("/v1/token")["code"] == "overloaded"
     });
     let [own_calls, other_calls] = calls;
