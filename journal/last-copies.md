@@ -19,6 +19,7 @@ deleted the last intact copy, or exited with 0 on an incomplete one. All had one
 | Whether `EIO` is corruption | It is, but nothing is deleted for it | If it never were, one bad sector would fail every backup until an operator deleted the file |
 | When an archivist withdraws its claim | At any failure except a gap in its own `data_dir` | At any failure. That was tried: an archivist with intact archives and one lost segment stopped all pruning, and `validator_prunes_nothing_while_its_own_log_has_a_gap` failed |
 | What `refill` does with archives above the history | It writes their pages | Exiting with 1 would fail for every stopped validator. Ignoring them is the false success of a validator that was offline while its peers pruned |
+| An own log whose heights no archive has | `history refill --accept-history-loss` records them, and backups copy that record | Without it, every backup of that validator fails for ever, which hides new faults |
 | A format version | None. Release 0.5 ignores `outputs/` and a backup's `own-member`, and a backup without that file needs any one member's complete log | |
 
 ## The cost of rereading

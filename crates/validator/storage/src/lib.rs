@@ -80,7 +80,7 @@ pub use history::StagedHistory;
 pub use history_files::HistoryFiles;
 pub use lanes::{CertifiedPage, LaneQuery};
 pub use outputs::forget_output;
-pub use own_log::{RefillSummary, find_first_member_height, refill_own_log};
+pub use own_log::{RefillSummary, accept_own_log_loss, find_first_member_height, refill_own_log};
 pub use pruning::{
     Copies, DEFAULT_MIN_HISTORY_DAYS, PruneLimit, PrunePolicy, PruneSummary, prune_history,
 };

@@ -68,6 +68,9 @@ pub enum HistoryArguments {
         /// An archive, or a directory of archives
         #[arg(long, value_name = "FILE|DIR")]
         archive: PathBuf,
+        /// No member has archives of the pruned heights that are still absent. Backups and the status then no longer require them
+        #[arg(long)]
+        accept_history_loss: bool,
     },
     /// Create the archive_dir of node.toml, and mark it as having no archives yet. Mount its volume first
     InitArchive(Validator),
@@ -204,10 +207,16 @@ impl HistoryArguments {
                 storage::initialize_archive_directory(&path, epochs.genesis_root())?;
                 print_json(&serde_json::json!({ "archive_dir": path.to_string_lossy() }))
             }
-            Self::Refill { validator, archive } => {
-                let (config, epochs) = validator.load()?;
+            Self::Refill { validator, archive, accept_history_loss } => {
+                let (NodeConfig { data_dir, .. }, epochs) = validator.load()?;
                 run_operation(|progress| {
-                    storage::refill_own_log(&config.data_dir, &epochs, &archive, progress)
+                    match storage::refill_own_log(&data_dir, &epochs, &archive, progress) {
+                        Err(StorageError::IncompleteOwnLog { .. }) if accept_history_loss => {
+                            let lost_heights = storage::accept_own_log_loss(&data_dir, &epochs)?;
+                            Ok(serde_json::json!({ "lost_heights": lost_heights }))
+                        }
+                        result => Ok(serde_json::json!(result?)),
+                    }
                 })
             }
             Self::Verify(arguments) => arguments.run(),

@@ -18,7 +18,7 @@ use crate::epochs::{ADDRESSES_NAME, EPOCHS_NAME};
 use crate::error::{IoContext, tolerate_loss};
 use crate::frame::{is_value_intact, read_value, write_value};
 use crate::history::HISTORY_NAME;
-use crate::own_log::{MEMBER_NAME, OWN_LOG_NAME};
+use crate::own_log::{LOST_HEIGHTS_NAME, MEMBER_NAME, OWN_LOG_NAME};
 use crate::quotas::QUOTAS_NAME;
 use crate::retention::{PRUNED_GAPS_NAME, RETENTION_NAME};
 use crate::snapshot::{DAMAGED_SUFFIX, SNAPSHOTS_NAME};
@@ -29,13 +29,14 @@ const MANIFEST_NAME: &str = "manifest";
 const PENDING_UPDATE_NAME: &str = "update.pending";
 
 /// The files and subdirectories that a manifest covers.
-const CONTENTS: [(&str, Lifetime); 14] = [
+const CONTENTS: [(&str, Lifetime); 15] = [
     (MARKER_NAME, Lifetime::Rewritten),
     (HEIGHTS_NAME, Lifetime::Rewritten),
     (RETENTION_NAME, Lifetime::Rewritten),
     (PRUNED_GAPS_NAME, Lifetime::Rewritten),
     (EPOCHS_NAME, Lifetime::Rewritten),
     (HISTORY_NAME, Lifetime::Rewritten),
+    (LOST_HEIGHTS_NAME, Lifetime::Rewritten),
     (MEMBER_NAME, Lifetime::Rewritten),
     (OWN_LOG_NAME, Lifetime::Removable),
     (ADDRESSES_NAME, Lifetime::Removable),

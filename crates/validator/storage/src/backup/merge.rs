@@ -23,7 +23,7 @@ use crate::error::{IoContext, tolerate_loss};
 use crate::frame::{is_value_intact, write_value};
 use crate::height_log::HeightLog;
 use crate::history::{HISTORY_NAME, History, get_last_height};
-use crate::own_log::merge_own_log;
+use crate::own_log::{LOST_HEIGHTS_NAME, merge_own_log};
 use crate::quotas::{QUOTAS_NAME, list_quota_files};
 use crate::recovery::recover_history;
 use crate::retention::write_pruned_heights;
@@ -60,6 +60,9 @@ pub(super) fn merge_state(
         copied_bytes += copy_file(source, target, ADDRESSES_NAME)?;
     } else if !is_value_intact(target, ADDRESSES_NAME)? {
         target.remove(ADDRESSES_NAME)?;
+    }
+    if is_value_intact(source, LOST_HEIGHTS_NAME)? {
+        copied_bytes += copy_file(source, target, LOST_HEIGHTS_NAME)?;
     }
     let proofs = HeightLog::open(target.get_child(PROOFS_NAME), 0)?;
     let merged = History::new(target, HeightLog::open(target.get_child(HISTORY_NAME), 0)?)?;

@@ -9,11 +9,13 @@ use silverbrook_types::{
     AccountOwners, EpochHistory, FinalityHeader, Height, MAX_CHECKPOINT_DISTANCE, MemberIndex,
 };
 
-use super::OwnLog;
 use super::writer::LogWriter;
+use super::{LOST_HEIGHTS_NAME, OwnLog};
 use crate::archive::report_progress;
 use crate::backup::check_not_backup;
 use crate::disk::Directory;
+use crate::error::tolerate_loss;
+use crate::frame::{read_value, write_value};
 use crate::history::{History, count_heights};
 use crate::snapshot::{SNAPSHOTS_NAME, Snapshots};
 use crate::{ArchiveSet, Progress, Result, StorageError};
@@ -60,6 +62,33 @@ pub fn refill_own_log(
     Ok(RefillSummary { refilled_heights: missing_count })
 }
 
+/// Records the heights that the own log lacks now as lost, so that no backup or check requires them. Reads of
+/// them stay refused. Returns their number.
+pub fn accept_own_log_loss(data_directory: &Path, epochs: &EpochHistory) -> Result<u64> {
+    let root = Directory::new(data_directory, epochs.genesis_root());
+    check_not_backup(&root)?;
+    let history = History::open_read_only(&root)?;
+    history.load_epochs(epochs)?;
+    let log = OwnLog::open(&history)?.ok_or(StorageError::UnknownOwnMember)?;
+    let required = list_required_heights(&history, epochs, log.member)?;
+    let mut lost = read_lost_heights(&root, log.member)?;
+    lost.extend(required.into_iter().flat_map(|heights| log.list_gaps(heights)));
+    log.list_covered().into_iter().for_each(|heights| lost.remove(heights));
+    // Peers may still supply a missing height.
+    if let Some(gap) = history.list_gaps().into_iter().flat_map(|gap| log.list_gaps(gap)).next() {
+        return Err(StorageError::Missing { height: Height(gap.start) });
+    }
+    write_value(&root, LOST_HEIGHTS_NAME, &(log.member, Vec::from_iter(lost.iter())))?;
+    Ok(count_heights(lost))
+}
+
+fn read_lost_heights(root: &Directory, member: MemberIndex) -> Result<RangeSet<u64>> {
+    let stored: Option<(MemberIndex, Vec<Range<u64>>)> =
+        tolerate_loss(read_value(root, LOST_HEIGHTS_NAME))?;
+    let ranges = stored.into_iter().filter(|it| it.0 == member).flat_map(|(_, ranges)| ranges);
+    Ok(ranges.filter(|heights| !heights.is_empty()).collect())
+}
+
 /// The height after the seal that admitted `member`, or 1. No earlier height has an entry of it.
 pub fn find_first_member_height(epochs: &EpochHistory, member: MemberIndex) -> Height {
     let states =
@@ -68,7 +97,7 @@ pub fn find_first_member_height(epochs: &EpochHistory, member: MemberIndex) -> H
 }
 
 /// The heights that a complete own log of `member` has, because `history` cannot supply their pages:
-/// the pruned ones, and those that follow them before a checkpoint.
+/// the pruned ones, and those that follow them before a checkpoint. It omits those whose loss is accepted.
 pub(super) fn list_required_heights(
     history: &History,
     epochs: &EpochHistory,
@@ -80,6 +109,7 @@ pub(super) fn list_required_heights(
         let heights = pruned.start.max(start)..find_checkpoint_from(history, pruned.end)?.min(end);
         required.extend(Some(heights).filter(|heights| !heights.is_empty()));
     }
+    read_lost_heights(&history.root, member)?.into_iter().for_each(|lost| required.remove(lost));
     Ok(required)
 }
 

@@ -30,7 +30,9 @@ use silverbrook_types::{Height, MemberIndex};
 
 pub(crate) use self::files::{OwnLogCopy, keep_pages_through, merge_own_log};
 pub(crate) use self::filling::prepare_pruning;
-pub use self::filling::{RefillSummary, find_first_member_height, refill_own_log};
+pub use self::filling::{
+    RefillSummary, accept_own_log_loss, find_first_member_height, refill_own_log,
+};
 pub(crate) use self::page::{Links, find_link};
 pub(crate) use self::reads::OwnPage;
 use self::segment::{Segment, SegmentName};
@@ -46,6 +48,8 @@ pub(crate) const OWN_LOG_NAME: &str = "own-log";
 pub(crate) const OWN_INDEX_NAME: &str = "own-index";
 /// Holds the member whose validator last ran in the directory, or in the source of a backup.
 pub(crate) const MEMBER_NAME: &str = "own-member";
+/// Holds a member, and the heights that its operator has accepted as lost from the log.
+pub(crate) const LOST_HEIGHTS_NAME: &str = "own-log-lost";
 
 pub(crate) struct OwnLog {
     directory: Directory,

@@ -123,6 +123,13 @@ fn backup_of_a_validator_whose_own_log_is_deleted_fails() {
         assert!(message.contains(expected), "{message}");
     }
     restore_defective(&ledger, backup.path(), expected);
+
+    assert!(accept_own_log_loss(source.directory.path(), &ledger.epochs).unwrap() > 20);
+    source.storage.check_own_log(&ledger.epochs).unwrap();
+    update_backup(&ledger, &source, backup.path()).unwrap();
+    verify_backup(backup.path(), &ledger.epochs, IGNORE_PROGRESS).unwrap();
+    restore_backup(backup.path(), &ledger.epochs, TempDir::new().unwrap().path()).unwrap();
+    assert!(source.storage.find_feed_start(MEMBER).is_some());
 }
 
 #[test]

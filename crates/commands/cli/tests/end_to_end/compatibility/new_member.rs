@@ -24,10 +24,17 @@ fn search_of_a_member_that_joined_after_the_pruned_heights_is_complete() {
     let join = "change join --dir newcomer --name Newcomer";
     workspace.expect_json(0, &format!("{join} --genesis-root {genesis_root}"));
     apply_change(&workspace, "--add-member newcomer/member.json");
+    let token =
+        workspace.expect_json(0, "access token --cluster net --validator 0")["token"].take();
     let search = |member: usize| {
         let url = format!("{url}/v1/members/{member}/feed");
         let http = reqwest::blocking::Client::builder().no_proxy().tls_certs_only([]);
-        http.build().unwrap().get(format!("{url}?reference=unpaid&wait_ms=0")).send().unwrap()
+        http.build()
+            .unwrap()
+            .get(format!("{url}?reference=unpaid&wait_ms=0"))
+            .bearer_auth(token.as_str().unwrap())
+            .send()
+            .unwrap()
     };
     wait_until("the validator has pruned", || search(1).status() == 410);
     wait_until("the validator knows the member", || search(4).status() != 404);

@@ -71,6 +71,7 @@ fn restarted_ledger_continues_from_its_data_directories_or_from_its_backup_alone
                 (lock_machine(), &fixtures);
             let verify = format!("backup verify {CONFIG} --backup backup");
             assert_eq!(workspace.expect_json(0, &verify)["height"], expected["height"]);
+            let has_own_log = workspace.get_path("backup/own-log").exists();
             if !has_disks {
                 for index in 0..4 {
                     fs::remove_dir_all(workspace.get_path(&format!("net/validator-{index}/data")))
@@ -87,7 +88,13 @@ fn restarted_ledger_continues_from_its_data_directories_or_from_its_backup_alone
             }
             let (height, url) = (submit_transfer(workspace, 2, ""), devnet.get_field(0, "api_url"));
             workspace.expect_json(0, &format!("audit --genesis-root {genesis_root} --url {url} --min-height {height} --timeout 300"));
-            workspace.expect_json(0, &format!("backup create {CONFIG} --output backup"));
+            let create = format!("backup create {CONFIG} --output backup");
+            // Height 1 was pruned before the own log existed.
+            if !has_own_log {
+                workspace.expect_error(1, &create, "own log lacks the pruned heights 1 to");
+                workspace.expect_json(0, &format!("history refill {CONFIG} --archive archives-0"));
+            }
+            workspace.expect_json(0, &create);
             assert!(workspace.expect_json(0, &verify)["height"].as_u64() >= Some(height));
         }
     }

@@ -17,7 +17,7 @@ fn save_and_export(workspace: &Workspace, height: u64, file_name: &str) {
         &format!("balance {CLUSTER} --account 7 --validator 0 --min-height {height}"),
     );
     for output in ["archives/", file_name] {
-        workspace.expect_json(0, &format!("history export {CONFIG} --output {output}"));
+        workspace.expect_json(0, &format!("history export {CONFIG} --output {output} --new"));
     }
 }
 
