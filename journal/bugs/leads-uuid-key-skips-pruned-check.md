@@ -6,4 +6,4 @@
 
 **Fix.** It bounds only the search for a run with that name.
 
-**Test:** `payments::duplicates::retries::new_uuid_key_waives_no_pruned_history`.
+**Test:** `payments::duplicates::table_holds_on_a_pruned_ledger_and_pays_nothing_without_the_own_validator`.

@@ -4,6 +4,6 @@
 
 **Cause.** The ledger stores no reference as the number 0.
 
-**Fix.** `/v1/transfers` refuses "0" unless its key is used, and searches refuse it. Storing it as text would have changed the digests of saved calls. Commands and files still read 0 as no reference, and CSV statements print it.
+**Fix.** `/v1/transfers` refuses "0" unless its key is used, and a search for it finds nothing. Storing it as text would have changed the digests of saved calls. Commands and files still read 0 as no reference, and CSV statements print it.
 
-**Test:** `payments::duplicates::retries::reference_0_is_refused_in_a_new_call_and_in_a_search`.
+**Test:** `payments::duplicates::retries::reference_0_is_refused_in_a_new_call_and_finds_no_transfer`.

@@ -35,7 +35,7 @@ pub struct TransferBody {
     #[schema(value_type = String, pattern = "^[0-9]+$", example = "250")]
     pub amount: Amount,
     /// The caller's own identifier of up to 140 bytes in UTF-8, which statements and feeds repeat
-    /// exactly. An empty one is the same as none. Over 35 characters need rules version 2.
+    /// exactly. An empty one is the same as none, and "0" is refused. Over 35 characters need rules version 2.
     #[serde(default, deserialize_with = "deserialize_reference")]
     #[schema(value_type = Option<String>, max_length = 140, nullable = false)]
     pub reference: Option<Reference>,
@@ -104,6 +104,20 @@ impl From<&PaymentRow> for TransferBody {
         let Transfer { from, to, amount, linked, .. } = row.transfer;
         let reference = Some(row.reference.clone()).filter(|value| *value != Reference::default());
         Self { from, to, amount, reference, linked, grant_id: None }
+    }
+}
+
+impl TransferList {
+    /// The ledger stores the reference "0" as none, so the payee would not see it.
+    pub fn check_references(&self) -> Result<(), Problem> {
+        let zero = Some(Reference::default());
+        self.transfers.iter().position(|it| it.reference == zero).map_or(Ok(()), |index| {
+            let detail = format!(
+                "transfers[{index}].reference is \"0\", which the ledger stores as no reference; omit it, or \
+                 choose another"
+            );
+            Err(Problem::new(ErrorCode::Malformed, detail))
+        })
     }
 }
 

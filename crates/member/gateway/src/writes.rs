@@ -67,6 +67,15 @@ pub async fn submit_transfers(
 ) -> Saved {
     let Json(list) =
         body.map_err(|rejection| Problem::new(ErrorCode::Malformed, rejection.body_text()))?;
+    if let Err(problem) = list.check_references() {
+        // An earlier release may have saved this call.
+        let timeout = convert_wait(query.wait_ms);
+        let access = KeyAccess::new(&gateway, &caller.token, &caller.key, timeout);
+        let status = Box::pin(access.find_status(&list.clone().into())).await?;
+        if matches!(status, KeyStatus::Unused | KeyStatus::Resolved(Resolution::Expired)) {
+            return Err(problem);
+        }
+    }
     let has_zero = list.transfers.iter().any(|transfer| transfer.amount == Amount(0));
     let posted_call = has_zero.then(|| Call::from(list.clone()));
     caller.log_call(&gateway, CallEvent::Transfers { transfers: &list.transfers }).await?;

@@ -271,7 +271,7 @@ impl Storage {
                 let position = Cursor { height, index: transfer.index };
                 if position < start
                     || transfer.is_placeholder()
-                    || reference.iter().any(|expected| *expected != transfer.get_reference())
+                    || reference.iter().any(|expected| !transfer.has_reference(expected))
                 {
                     continue;
                 } else if page.entries.len() == limit {

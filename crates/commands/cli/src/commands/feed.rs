@@ -166,7 +166,7 @@ impl Arguments {
             transfers.retain(|transfer| {
                 Cursor { height, index: transfer.index } >= cursor
                     && !transfer.is_placeholder()
-                    && self.reference.iter().all(|expected| *expected == transfer.get_reference())
+                    && self.reference.iter().all(|expected| transfer.has_reference(expected))
             });
             let entries = transfers.iter().map(|it| {
                 FeedEntry::new(member, height, timestamp_ms, it, session.client.epochs())

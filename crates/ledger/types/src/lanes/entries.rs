@@ -95,6 +95,11 @@ impl FeedTransfer {
         self.transfer == Transfer::PLACEHOLDER && self.grant.is_none()
     }
 
+    /// Whether a search for `reference` finds the entry. One for 0 finds none, since that is no reference.
+    pub fn has_reference(&self, reference: &Reference) -> bool {
+        *reference != Reference::default() && self.get_reference() == *reference
+    }
+
     /// The member whose account the transfer debits if it applies. `None` unless it is a transfer.
     pub fn get_payer(&self) -> Option<MemberIndex> {
         match self.grant {

@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use silverbrook_runs::Index;
+use silverbrook_runs::{Index, Ledger, LedgerTime};
+use silverbrook_types::{Height, encode};
 use tokio::time::sleep;
 
 use crate::host::{Host, create_call, format_file};
@@ -75,4 +76,23 @@ async fn run_is_not_planned_on_an_index_that_another_command_has_begun_to_repair
         interrupted_count += usize::from(receiver.try_recv().unwrap());
     }
     assert!((1..40).contains(&interrupted_count), "{interrupted_count}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn checkpoint_covers_no_id() {
+    let (directory, ledger) = (tempfile::tempdir().unwrap(), MockLedger::new(0, None));
+    let (path, row) = (directory.path().join(Index::FILE_NAME), "0,3,5,INV-1,a_1");
+    Host::connect(&ledger).expect_rows("a", row, Ok(1)).await;
+    let gap = LedgerTime { height: ledger.get_height(), timestamp_ms: ledger.get_time_ms() };
+    sleep(2 * DAY).await;
+    ledger.prune_history(DAY);
+    // An index of format 5 that has read only a checkpoint of format 4, which covers its gap.
+    drop(Index::open(&path, DAY).unwrap());
+    let progress = (gap.height, gap.height, gap, gap, gap.height, [Height(0); 3]);
+    let connection = rusqlite::Connection::open(&path).unwrap();
+    connection.execute("REPLACE INTO progress VALUES (0, ?)", [encode(&progress)]).unwrap();
+    connection.pragma_update(None, "user_version", 5).unwrap();
+    let host = Host { ledger, index: Index::open(&path, DAY).unwrap() };
+    host.expect_rows(" --repeat", row, PRUNED).await;
+    host.expect_rows(" --repeat", "0,4,5", Ok(1)).await;
 }

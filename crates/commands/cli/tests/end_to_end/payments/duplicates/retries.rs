@@ -1,8 +1,9 @@
-//! Retries that have lost their key, or have kept it for other contents.
+//! Retries that have lost their key, or have kept it for other contents, and the reference "0".
 
 use std::sync::atomic::Ordering;
 
 use rustix::process::Signal;
+use serde_json::json;
 
 use super::{FIRST_HOST, NEW_HOST, write_lossy_profile};
 use crate::gateway::runs::{expect_refusal, post_run, start_ready_gateway};
@@ -67,4 +68,20 @@ fn saved_key_of_a_gateway_conflicts_with_other_ids() {
         }
     }
     assert_eq!(get_payee_balance(&workspace), "900");
+}
+
+#[test]
+fn reference_0_is_refused_in_a_new_call_and_finds_no_transfer() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let _devnet = start_devnet(&workspace);
+    let (_gateway, caller) = start_ready_gateway(&workspace, "data", "");
+    let post_transfer = |key, reference| {
+        let transfer = json!({ "from": 0, "to": 1, "amount": "7", "reference": reference });
+        caller.post_json("/v1/transfers", key, json!({ "transfers": [transfer] }))
+    };
+    let saved = post_transfer("saved", "");
+    assert_eq!(saved["results"][0]["status"], "applied", "{saved}");
+    assert_eq!(post_transfer("saved", "0"), saved);
+    assert_eq!(post_transfer("new", "0")["code"], "malformed");
+    assert_eq!(caller.get_json("/v1/feed?reference=0")["entries"], json!([]));
 }

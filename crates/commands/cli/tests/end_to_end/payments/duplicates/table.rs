@@ -230,7 +230,7 @@ fn create_second_payment(cell: &Cell) -> Payment<'static> {
         reference: if cell.variant == Variant::OtherReference { "Reminder" } else { REFERENCE },
         name: match cell.variant {
             Variant::RepeatWithName => format!("first-{}", cell.first_index),
-            _ => format!("second-{}", cell.payee),
+            _ => uuid::Uuid::now_v7().to_string(),
         },
         is_repeat: matches!(cell.variant, Variant::Repeat | Variant::RepeatWithName),
     }
