@@ -14,11 +14,15 @@
 //! Only `earliest_payment_ms` waives missing history. The payment lock makes the ledger refuse a request whose
 //! check has missed a checked payment. A program takes no lock, so its payments need the confirmed height.
 
+use std::cell::LazyCell;
+
+use itertools::Itertools;
 use silverbrook_submitter::IdempotencyKey;
 use silverbrook_types::{Timeline, Transfer};
 
 use crate::call::{has_reference, parse_generated_key};
 use crate::error::Result;
+use crate::fingerprint::Fingerprint;
 use crate::index::IndexVersion;
 use crate::matching::{Match, Matcher, compute_amount_start_ms};
 use crate::name::list_run_names;
@@ -225,6 +229,28 @@ impl<'a> PaymentCheck<'a> {
         Ok(None)
     }
 
+    /// An upgraded index may have a call's transfers without its key. That key matters only if one of them is a row
+    /// of `payments`, and no two ids tell whether it is.
+    fn find_name_gap(
+        &self,
+        index: &Index,
+        payments: &[&Payment],
+        calls_start_ms: u64,
+    ) -> Result<Option<LedgerTime>> {
+        if calls_start_ms == u64::MAX {
+            return Ok(None);
+        }
+        let rows = LazyCell::new(|| {
+            let rows = payments.iter().flat_map(|payment| self.file.get_rows(payment));
+            rows.into_group_map_by(|row| Fingerprint::from_amount(&row.transfer))
+        });
+        index.find_name_gap(|saved| {
+            let mut rows =
+                rows.get(&Fingerprint::from_amount(&saved.transfer)).into_iter().flatten();
+            rows.any(|row| saved.is_identical(row) && (row.id.is_none() || saved.id_kind.is_none()))
+        })
+    }
+
     /// The end of the missing history that a rule needs.
     fn find_gap(
         &self,
@@ -257,6 +283,7 @@ impl<'a> PaymentCheck<'a> {
             (index.find_uncovered_gap()?, runs_start_ms),
             (index.find_gap()?, rules_start_ms.min(calls_start_ms)),
             (self.programs.gap, 0),
+            (self.find_name_gap(index, payments, calls_start_ms)?, calls_start_ms),
         ];
         let needed_gaps = gaps.into_iter().filter_map(|(gap, start_ms)| {
             gap.filter(|gap| gap.timestamp_ms >= start_ms.max(self.waivers.earliest_payment_ms))

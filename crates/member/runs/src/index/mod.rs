@@ -97,6 +97,8 @@ pub(crate) struct Progress {
     pub migrated_height: Height,
     /// Format 5 stored the checked payments through this height, without the keys of their calls.
     reread_height: Height,
+    /// The calls that formats 3 to 5 stored through this time could not be read again, so their keys are unknown.
+    name_gap: LedgerTime,
     /// Format 5 raised `program_height` past the debits under grants.
     lacks_debits: bool,
     /// How often heights were deleted, after a restart or to read a gap again.

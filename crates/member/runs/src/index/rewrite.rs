@@ -66,6 +66,7 @@ impl Index {
             gap_start,
             migrated_height,
             reread_height: feed_height,
+            name_gap: LedgerTime::default(),
             lacks_debits: true,
             deletion_count: 0,
         };
@@ -172,6 +173,22 @@ impl Index {
         Ok(())
     }
 
+    /// Makes the keyed calls be read again, if the validators have those whose keys are unknown.
+    pub(super) async fn retry_name_gap(&self, ledger: &impl Ledger) -> Result<()> {
+        if self.read_progress()?.name_gap.height == Height(0)
+            || ledger.read_lane(Lane::Keys, Height(0), Duration::ZERO).await?.gap.is_some()
+        {
+            return Ok(());
+        }
+        self.apply_update(|Update { progress, .. }| {
+            let feed_height = std::mem::take(&mut progress.feed_height);
+            progress.reread_height = progress.reread_height.max(feed_height);
+            progress.name_gap = LedgerTime::default();
+            progress.deletion_count += 1;
+            Ok(())
+        })
+    }
+
     fn delete_heights_above(&self, height: Height) -> Result<()> {
         for run in self.list_values("SELECT value FROM runs", [])? {
             self.rewind_run(run, height)?;
@@ -192,6 +209,7 @@ impl Index {
             &mut progress.program_height,
             &mut progress.migrated_height,
             &mut progress.reread_height,
+            &mut progress.name_gap.height,
         ] {
             *value = height.min(*value);
         }

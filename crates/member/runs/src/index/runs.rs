@@ -8,8 +8,9 @@ use silverbrook_types::{Height, KeyDigest};
 use super::Index;
 use super::integrity::encode_value;
 use crate::error::Result;
+use crate::matching::Class;
 use crate::name::{RunId, compute_name_key, list_spellings};
-use crate::record::{Checkpoint, SavedTransfer, Source};
+use crate::record::{Checkpoint, SavedTransfer, Source, compute_position};
 use crate::{Ledger, LedgerTime, RunName, RunSummary, SavedCall};
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -47,6 +48,24 @@ impl Index {
         let keys = name.to_key().into_iter().flat_map(|key| list_spellings(&key));
         let calls = keys.map(|key| self.find_call(compute_name_key(key.compute_digest())));
         Ok(calls.filter_map(Result::transpose).next().transpose()?.map(|(saved, _)| saved))
+    }
+
+    /// The end of the calls with unknown keys, if `accepts` holds for a transfer of one of them.
+    pub(crate) fn find_name_gap(
+        &self,
+        mut accepts: impl FnMut(&SavedTransfer) -> bool,
+    ) -> Result<Option<LedgerTime>> {
+        let (gap, mut is_found) = (self.read_progress()?.name_gap, false);
+        let query = "SELECT value FROM transfers WHERE position < ? AND run IS NULL";
+        self.visit_values(
+            query,
+            [compute_position(gap.height.next(), 0)],
+            |saved: SavedTransfer| {
+                is_found = saved.get_class() != Class::Keyless && accepts(&saved);
+                Ok(if is_found { ControlFlow::Break(()) } else { ControlFlow::Continue(()) })
+            },
+        )?;
+        Ok(is_found.then_some(gap))
     }
 
     /// Whether release 1 began the run `id`, and this host has not read its journal.

@@ -88,7 +88,7 @@ impl Index {
             if std::mem::take(&mut retries_gap) {
                 tokio::select! {
                     biased;
-                    result = self.retry_gap(ledger) => result?,
+                    result = async { self.retry_gap(ledger).await.and(self.retry_name_gap(ledger).await) } => result?,
                     () = wait_for_later_epoch(ledger, epoch) => continue,
                 }
             }
@@ -252,6 +252,10 @@ impl<'a> Update<'a> {
             self.progress.gap_start = lane_height.min(read_height);
         }
         raise_gap(&mut self.progress.gap, gaps[0], lane_height);
+        for gap in gaps.into_iter().flatten() {
+            let stored_part = LedgerTime { height: gap.height.min(read_height), ..gap };
+            raise_gap(&mut self.progress.name_gap, Some(stored_part), feed_height);
+        }
         gaps.into_iter().for_each(|gap| raise_gap(&mut self.progress.feed_gap, gap, read_height));
         (self.progress.lane_height, self.progress.feed_height) =
             (lane_height.max(end), feed_height.max(end));

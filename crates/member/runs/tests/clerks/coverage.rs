@@ -96,3 +96,28 @@ async fn checkpoint_covers_no_id() {
     host.expect_rows(" --repeat", row, PRUNED).await;
     host.expect_rows(" --repeat", "0,4,5", Ok(1)).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn upgraded_index_refuses_a_name_that_may_be_the_key_of_a_pruned_call() {
+    let (directory, ledger) = (tempfile::tempdir().unwrap(), MockLedger::new(0, None));
+    let path = directory.path().join(Index::FILE_NAME);
+    let open_host = || Host { ledger: ledger.clone(), index: Index::open(&path, DAY).unwrap() };
+    open_host().send_transfer(&create_call(0, 3, 5, "Rent"), Some("rent")).await.unwrap();
+    // Format 5 has the transfer, but not the call.
+    let (height, gap) = (ledger.get_height(), LedgerTime::default());
+    let progress = (height, height, gap, gap, Height(0), height, [Height(0); 2]);
+    let connection = rusqlite::Connection::open(&path).unwrap();
+    connection.execute("REPLACE INTO progress VALUES (0, ?)", [encode(&progress)]).unwrap();
+    let statements = "DELETE FROM calls; DELETE FROM fingerprints; DELETE FROM fingerprint_sums";
+    connection.execute_batch(statements).unwrap();
+    connection.pragma_update(None, "user_version", 5).unwrap();
+    sleep(2 * DAY).await;
+    ledger.prune_history(DAY);
+
+    let host = open_host();
+    host.expect_rows("rent --repeat", "0,3,5,Rent", PRUNED).await;
+    host.expect_rows("other --repeat", "0,3,6,Rent", Ok(1)).await;
+    ledger.restore_history();
+    host.expect_rows("rent --repeat", "0,3,5,Rent", Err("this name is the key of")).await;
+    host.expect_rows("new --repeat", "0,3,5,Rent", Ok(1)).await;
+}
