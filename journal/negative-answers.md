@@ -21,7 +21,7 @@ Two answers have other evidence. The library's `Expired` needs a quorum's signed
 | How does a refusal name its call? | A second call without operations, whose key is a digest of the owner, the key and the contents | The owner and contents in the placeholder's annotation: the cache holds one record per key, and a gateway of 0.5.0 would take the unknown annotation for a use of the key |
 | Does a refusal still use the plain key? | Yes, since only that excludes a signed request. Other names sign again | The refusal's digest in every payment: it would halve the calls per request |
 | Which clock ends the 10 minutes? | The ledger's. A gateway whose own clock is past them saves a placeholder before it signs | The gateway's: a fast one would pay before `refused_until_ms` |
-| A missed deadline | The ordinary record of the key, with a placeholder. So it has the scope of a payment for names, UUIDs and commands, with no further rule | A separate digest, as for a refusal: commands and UUIDs would need their own cases |
+| A missed deadline | The ordinary record of the key, with a placeholder. So it has the scope of a payment for names, UUIDs and commands, with no further rule | A separate digest, as for a refusal: commands and UUIDs would need their own cases. A new annotation, which was tried: [caches of 0.5.0 drop it](bugs/tcore-upgraded-gateway-calls-paid-key-invalid.md) |
 | Who saves it? | The sender, in place of the call | The waiting caller: after a 504 nobody would, and a look-up would have to write |
 | When? | After a finalized timestamp beyond the deadline | At once by the local clock, which saves a batch: a fast clock would use up the key of a call that has time left |
 | A request that looks stale | It stays pending, and is signed again if its key is unused | Proving it stale: that takes up to 10 s more, and a batch on an idle ledger |

@@ -109,7 +109,9 @@ impl RequestSigner {
             if !prefers_poll {
                 sleep(PLACEHOLDER_TIMEOUT).await;
             }
-            poll_quorum(client, &endpoints).await;
+            while !poll_quorum(client).await {
+                sleep(RETRY_DELAY).await;
+            }
         };
         let save = async {
             match prefers_poll {
@@ -150,18 +152,31 @@ impl Client {
 }
 
 /// A quorum has voted for each saved height, and any two quorums share a correct validator. So it
-/// suffices to verify the ordered height of each validator of some quorum.
-async fn poll_quorum(client: &Client, endpoints: &[Endpoint]) {
-    let quorum = client.committee().quorum();
+/// suffices to verify the ordered height of each validator of some quorum. Returns false if that shows a seal,
+/// after which other validators may have voted.
+async fn poll_quorum(client: &Client) -> bool {
+    let epoch = client.epochs().get_latest().epoch();
+    let (quorum, endpoints) = (client.committee().quorum(), client.list_validator_endpoints());
     let reader = HistoryReader::new(client, None, ORDERED_HEIGHT_TIMEOUT);
     let polls: FuturesUnordered<_> =
-        endpoints.iter().map(|endpoint| verify_ordered_height(&reader, endpoint)).collect();
-    if polls.take(quorum).count().await < quorum {
-        pending().await
+        endpoints.iter().map(|endpoint| verify_ordered_height(client, &reader, endpoint)).collect();
+    let wait_for_seal = async {
+        while client.epochs().get_latest().epoch() == epoch {
+            sleep(RETRY_DELAY).await;
+        }
+    };
+    let has_quorum = tokio::select! {
+        count = polls.take(quorum).count() => count == quorum,
+        () = wait_for_seal => false,
+    };
+    let is_sealed = client.get_highest_header().is_some_and(|it| it.is_seal && it.epoch >= epoch);
+    if is_sealed {
+        client.refresh_epochs().await;
     }
+    has_quorum && !is_sealed && client.epochs().get_latest().epoch() == epoch
 }
 
-async fn verify_ordered_height(reader: &HistoryReader, endpoint: &Endpoint) {
+async fn verify_ordered_height(client: &Client, reader: &HistoryReader, endpoint: &Endpoint) {
     let mut target = Height(u64::MAX);
     loop {
         let retry_at = Instant::now() + RETRY_DELAY;
@@ -177,6 +192,8 @@ async fn verify_ordered_height(reader: &HistoryReader, endpoint: &Endpoint) {
                 return;
             }
         }
+        // The validator may have moved, or a seal may have removed it.
+        client.refresh_epochs_in_background();
         sleep_until(retry_at).await;
     }
 }

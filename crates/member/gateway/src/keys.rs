@@ -7,10 +7,10 @@
 use std::time::Duration;
 
 use silverbrook_api::{Cursor, ErrorCode, Problem};
-use silverbrook_client::{ProofFile, Rfc3339Time};
+use silverbrook_client::{ProofFile, Rfc3339Time, UnpaidProof};
 use silverbrook_submitter::{
-    CallGuard, CallHandle, CallRecord, IdempotencyKey, RefusalCause, Resolution, Submission,
-    UnsentReason,
+    CallGuard, CallHandle, CallRecord, IdempotencyKey, KeyLookup, RefusalCause, Resolution,
+    Submission, UnsentReason,
 };
 use silverbrook_types::Call;
 use tokio::time::Instant;
@@ -26,7 +26,7 @@ use crate::writes::{convert_status, describe_refusal};
 type Result<T, E = GatewayError> = std::result::Result<T, E>;
 
 pub enum KeyStatus {
-    Unused,
+    Unused(UnpaidProof),
     Pending,
     Resolved(Resolution),
 }
@@ -77,7 +77,7 @@ impl<'a> KeyAccess<'a> {
             Ok(()) => self.attempt_call(&call, Intent::Pay).await,
             Err(problem) if problem.code == ErrorCode::Malformed => {
                 match Box::pin(self.find_status(&call)).await? {
-                    KeyStatus::Unused | KeyStatus::Resolved(Resolution::Expired) => Err(problem),
+                    KeyStatus::Unused(_) | KeyStatus::Resolved(Resolution::Expired) => Err(problem),
                     status => Ok(status),
                 }
             }
@@ -265,21 +265,22 @@ impl<'a> KeyAccess<'a> {
     }
 
     async fn find_first_use(&self, call: Option<&Call>) -> Result<KeyStatus> {
-        let status_if_unused = match self.find_release1_call()? {
+        let resolution_if_unused = match self.find_release1_call()? {
             Some((store, location)) => {
                 match store
                     .wait_for_resolution(&self.gateway.client, &location, self.get_timeout())
                     .await?
                 {
-                    Some(Resolution::Expired) => KeyStatus::Resolved(Resolution::Expired),
+                    Some(Resolution::Expired) => Some(Resolution::Expired),
                     resolution => return Ok(resolution.into()),
                 }
             }
-            None if self.is_below_horizon() => KeyStatus::Resolved(Resolution::Pruned),
-            None => KeyStatus::Unused,
+            None => self.is_below_horizon().then_some(Resolution::Pruned),
         };
         Ok(match self.find_key(self.key, call).await? {
-            KeyStatus::Unused => status_if_unused,
+            unused @ KeyStatus::Unused(_) => {
+                resolution_if_unused.map_or(unused, KeyStatus::Resolved)
+            }
             status => status,
         })
     }
@@ -292,8 +293,8 @@ impl<'a> KeyAccess<'a> {
                 .find_attempt(key, call, self.get_timeout().max(MIN_READ_TIMEOUT))
                 .await?
             {
-                Some(handle) => self.wait_for_status(&handle).await,
-                None => KeyStatus::Unused,
+                KeyLookup::Known(handle) => self.wait_for_status(&handle).await,
+                KeyLookup::Unused(proof) => KeyStatus::Unused(proof),
             },
         )
     }

@@ -42,7 +42,7 @@ pub fn log_result_later(gateway: &Gateway, name: &str, key: IdempotencyKey) {
             let may_execute = keys.iter().any(|key| shared.submitter.has_unexpired_attempt(key));
             match KeyAccess::new(&shared, &token, &key, WAIT_TIMEOUT).find_call().await {
                 Ok(KeyStatus::Pending) => {}
-                Ok(KeyStatus::Unused) | Err(_) if may_execute => {
+                Ok(KeyStatus::Unused(_)) | Err(_) if may_execute => {
                     tokio::time::sleep(POLL_INTERVAL).await
                 }
                 result => break result,

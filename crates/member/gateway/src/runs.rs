@@ -173,7 +173,7 @@ impl Run {
             access.check_dry_run(&self.call).await?;
         }
         // The look-up of an unused key has confirmed the height already.
-        if !matches!(status, KeyStatus::Unused) {
+        if !matches!(status, KeyStatus::Unused(_)) {
             self.gateway
                 .submitter
                 .confirm_height(READ_TIMEOUT)

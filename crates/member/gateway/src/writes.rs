@@ -72,7 +72,7 @@ pub async fn submit_transfers(
         let timeout = convert_wait(query.wait_ms);
         let access = KeyAccess::new(&gateway, &caller.token, &caller.key, timeout);
         let status = Box::pin(access.find_status(&list.clone().into())).await?;
-        if matches!(status, KeyStatus::Unused | KeyStatus::Resolved(Resolution::Expired)) {
+        if matches!(status, KeyStatus::Unused(_) | KeyStatus::Resolved(Resolution::Expired)) {
             return Err(problem);
         }
     }
@@ -249,9 +249,12 @@ pub fn convert_status(
 ) -> Result<Arc<CallRecord>, Problem> {
     Err(match status {
         KeyStatus::Resolved(Resolution::Saved(record)) => return Ok(record),
-        KeyStatus::Unused => {
-            let detail =
-                "neither the ledger nor this gateway has a submission of this token with this key";
+        KeyStatus::Unused(proof) => {
+            let detail = format!(
+                "neither this gateway nor the ledger, through height {}, has a submission of this token \
+                 with this key",
+                proof.get_height()
+            );
             Problem::new(ErrorCode::UnknownRequest, detail)
         }
         KeyStatus::Pending => {

@@ -160,7 +160,7 @@ impl<L: Ledger> CallChecker<'_, L> {
             match sender.wait_for_ends().await.remove(0).1 {
                 RequestEnd::Saved(mut calls, _) => return Ok(CallEnd::Saved(calls.swap_remove(0))),
                 RequestEnd::Preempted(last_id) => previous_id = last_id,
-                RequestEnd::Expired
+                RequestEnd::Expired(_)
                     if prove_missed_deadline(
                         ledger,
                         sender.get_checked_time(),
@@ -170,7 +170,7 @@ impl<L: Ledger> CallChecker<'_, L> {
                 {
                     continue;
                 }
-                RequestEnd::Expired => return Ok(CallEnd::Expired),
+                RequestEnd::Expired(_) => return Ok(CallEnd::Expired),
                 RequestEnd::Unknown(cause) => return Ok(CallEnd::Unknown(cause)),
             }
             self.turn.record_loss();

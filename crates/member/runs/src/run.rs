@@ -9,7 +9,7 @@ use std::collections::HashMap;
 use std::time::Duration;
 
 use itertools::Itertools;
-use silverbrook_client::DEFAULT_EXPIRY;
+use silverbrook_client::{DEFAULT_EXPIRY, UnpaidProof};
 use silverbrook_types::limits::{MAX_BATCH_OPERATIONS, MAX_REQUEST_CALLS, MAX_REQUEST_OPERATIONS};
 use silverbrook_types::{Call, Height, KeyDigest, Lane, LedgerClock, Outcome, RequestId, Timeline};
 use tokio::time::Instant;
@@ -70,9 +70,9 @@ pub enum RunEnd {
     Finished,
     /// Nothing was sent, because only some rows would apply.
     Partial,
-    Expired,
+    Expired(UnpaidProof),
     /// The rows that are not saved are unsent or expired, and no command's request with this deadline pays them.
-    DeadlinePassed,
+    DeadlinePassed(UnpaidProof),
     /// A request may still execute. With the cause.
     Unknown(String),
     /// After some requests were saved.
@@ -344,8 +344,8 @@ impl<L: Ledger> RunPayment<'_, L> {
         });
         let (mut free_guards, mut end) = (vec![&guard_keys[..]], Some(RunEnd::Finished));
         let (mut has_lost, mut is_overdue) = (false, false);
-        if prove_missed_deadline(self.ledger, self.check.time, deadline_ms).is_some() {
-            return Ok(Some(RunEnd::DeadlinePassed));
+        if let Some(proof) = prove_missed_deadline(self.ledger, self.check.time, deadline_ms) {
+            return Ok(Some(RunEnd::DeadlinePassed(proof)));
         }
         loop {
             // After a request without a receipt, later ones are not signed: they may depend on it.
@@ -400,12 +400,12 @@ impl<L: Ledger> RunPayment<'_, L> {
                         self.record_calls(payments, calls, latency);
                     }
                     RequestEnd::Preempted(_) => (is_outdated, has_lost) = (true, true),
-                    RequestEnd::Expired => {
+                    RequestEnd::Expired(expiry) => {
                         self.set_states(payments, RowState::Expired);
                         let checked = sender.get_checked_time();
                         let proof = prove_missed_deadline(self.ledger, checked, deadline_ms)
                             .filter(|_| !sender.has_conflict);
-                        end = Some(proof.map_or(RunEnd::Expired, |_| RunEnd::DeadlinePassed));
+                        end = Some(proof.map_or(RunEnd::Expired(expiry), RunEnd::DeadlinePassed));
                     }
                     RequestEnd::Unknown(cause) => {
                         self.set_states(payments, RowState::Unknown);

@@ -13,7 +13,7 @@ use std::time::Duration;
 use futures_util::FutureExt;
 use futures_util::future::{LocalBoxFuture, MaybeDone, join_all, maybe_done};
 use silverbrook_client::{ClientError, UnpaidProof};
-use silverbrook_submitter::Annotation;
+use silverbrook_submitter::is_missed_deadline;
 use silverbrook_types::limits::KEY_WINDOW_MS;
 use silverbrook_types::{
     Call, Height, KeyDigest, KeyedRequest, Lane, ROW_GUARD_ANNOTATION, RequestId, SignedRequest,
@@ -49,7 +49,7 @@ pub(crate) enum RequestEnd {
     Saved(Vec<SavedCall>, Duration),
     /// Another command's request was ordered first, and excludes this one. With its last id.
     Preempted(Option<RequestId>),
-    Expired,
+    Expired(UnpaidProof),
     /// With the cause.
     Unknown(String),
 }
@@ -225,9 +225,16 @@ impl<'a, L: Ledger, T> Sender<'a, L, T> {
         if is_key_used {
             ends.extend(self.pending.drain(..).map(PendingRequest::into_preempted));
         }
-        let expired =
-            self.pending.extract_if(.., |request| request.expiry_ms < page.end.timestamp_ms);
-        ends.extend(expired.map(|request| (request.tag, RequestEnd::Expired)));
+        for request in std::mem::take(&mut self.pending) {
+            match UnpaidProof::from_expiry(
+                page.end.height,
+                page.end.timestamp_ms,
+                request.expiry_ms,
+            ) {
+                Some(proof) => ends.push((request.tag, RequestEnd::Expired(proof))),
+                None => self.pending.push(request),
+            }
+        }
         for request in &mut self.pending {
             if request.get_stale_ms() < page.end.timestamp_ms {
                 request
@@ -294,11 +301,9 @@ pub(crate) async fn find_key_use(
         for link in page.links.iter().filter(|link| link.height <= last) {
             let mut calls = link.entries.iter().flat_map(|request| &request.calls);
             if let Some(call) = calls.find(|call| call.key == key) {
-                return Ok(Some(match Annotation::decode(&call.annotation) {
-                    Some(Annotation::MissedDeadline(_)) => {
-                        KeyUse::MissedDeadline(UnpaidProof::from_missed_deadline(link.height))
-                    }
-                    _ => KeyUse::Other,
+                return Ok(Some(match is_missed_deadline(call.content_digest) {
+                    true => KeyUse::MissedDeadline(UnpaidProof::from_missed_deadline(link.height)),
+                    false => KeyUse::Other,
                 }));
             }
         }

@@ -366,10 +366,7 @@ fn convert_page(page: KeyPage, clock: &LedgerClock) -> Records {
                         if record.request_id == request.id =>
                     {
                         // Without the amount, so that the budget counts the call once.
-                        let annotation = match record.is_missed_deadline() {
-                            true => record.annotation,
-                            false => record.get_owner().map(Annotation::Owner),
-                        };
+                        let annotation = record.get_owner().map(Annotation::Owner);
                         records.push((call.key, CallRecord { annotation, ..record.clone() }));
                         continue;
                     }

@@ -23,6 +23,7 @@ mod disk;
 mod follower;
 mod guard;
 mod key;
+mod lookup;
 mod pending;
 mod quorum;
 mod record;
@@ -54,17 +55,17 @@ use self::compatibility::{preview, release1};
 use self::disk::DiskMonitor;
 pub use self::guard::CallGuard;
 pub use self::key::{IdempotencyKey, KeyError};
+pub use self::lookup::KeyLookup;
 pub use self::pending::CallHandle;
 use self::pending::{CallState, PendingCall};
 use self::quorum::QuorumMonitor;
 pub use self::record::{
     Annotation, Budget, CallOrigin, CallRecord, Owner, Resolution, Submission, UnsentReason,
-    sum_amounts,
+    is_missed_deadline, sum_amounts,
 };
 use self::refusal::Refusals;
 pub use self::refusal::{REFUSAL_PERIOD_MS, RefusalCause};
 pub use self::release1::{Release1Database, convert_to_release1};
-use self::retention::UnknownKey;
 pub use self::zero_legs::ZeroLegs;
 
 pub const DEFAULT_KEY_RETENTION_DAYS: u16 = 30;
@@ -286,52 +287,6 @@ impl Submitter {
         sent.unwrap_or(Ok(())).map(|()| (resolution, request_ids))
     }
 
-    /// `None` if the key was not saved when this call began, and is unknown to this submitter.
-    pub async fn find_call(
-        &self,
-        key: &IdempotencyKey,
-        timeout: Duration,
-    ) -> Result<Option<CallHandle>> {
-        self.find_attempt(key, None, timeout).await
-    }
-
-    /// Like [`Self::find_call`]. With `call`, only a payment of release 1 that equals it can make the
-    /// key [`Resolution::Pruned`].
-    pub async fn find_attempt(
-        &self,
-        key: &IdempotencyKey,
-        call: Option<&Call>,
-        timeout: Duration,
-    ) -> Result<Option<CallHandle>> {
-        let (state, digest) = (&self.state, key.compute_digest());
-        let keys = std::iter::once(digest).chain(key.compute_alias_digest());
-        let mut checked = state.view.borrow().cursor;
-        let mut found = state.find_known_call(keys.clone())?;
-        if found.is_none() {
-            let confirmation = tokio::time::timeout(timeout, state.wait_for_confirmation());
-            confirmation.await.map_err(|_| self.describe_delay())?;
-            checked = state.view.borrow().cursor;
-            let related = state.find_related_record(key.compute_related_digest())?;
-            found = state.find_known_call(keys.clone())?.or(related.map(CallState::from));
-        }
-        if found.is_none() {
-            state.quorum.check_clock(state.config.expiry)?;
-            let accepted = state.cache.read_accepted_call(digest)?;
-            let accepted_ms = accepted.as_ref().map(|call| call.accepted_ms);
-            let unknown = UnknownKey { time_ms: key.get_time_ms(), call, accepted_ms };
-            found = match state.is_key_pruned(keys, unknown, checked)? {
-                true => Some(CallState::Resolved(Resolution::Pruned)),
-                false if release1::may_still_pay(state, call) => {
-                    Some(CallState::Resolved(Resolution::Unsent(UnsentReason::Release1MayPay)))
-                }
-                false => accepted
-                    .and_then(|call| call.prove_expiry(checked))
-                    .map(|_| CallState::Resolved(Resolution::Expired)),
-            };
-        }
-        Ok(found.map(|found| CallHandle::new(found, None)))
-    }
-
     /// `None` if the answer is unknown after `timeout`. A pending call is then stored, and a later
     /// process on the same cache resumes it. Also `None` for a call with an expiry from a wrong clock,
     /// which is not sent again, and for a key whose pruned history a validator has just begun to serve.
@@ -400,32 +355,6 @@ impl Submitter {
                 }
             }
         }
-    }
-
-    /// What the checks of a real call would answer now instead of sending `submission`, apart from a use of its
-    /// key. It writes nothing, so [`Resolution::Expired`] stands for a passed deadline, and
-    /// [`UnsentReason::DailyLimit`] for its refusal.
-    pub async fn predict_resolution(
-        &self,
-        submission: &Submission,
-        timeout: Duration,
-    ) -> Result<Option<Resolution>> {
-        let state = &self.state;
-        state.check_signer()?;
-        self.check_rules(&submission.call)?;
-        let checked = state.view.borrow().cursor;
-        if let Some(refusal @ Resolution::Refused(..)) = state.find_refusal(submission, checked)? {
-            return Ok(Some(refusal));
-        }
-        let now_ms = state.client.get_timestamp_ms().max(checked.timestamp_ms);
-        if state.find_deadline_timestamp_ms(submission).is_some_and(|time_ms| now_ms > time_ms) {
-            return Ok(Some(Resolution::Expired));
-        }
-        let Some((budget, limit)) = submission.limit else { return Ok(None) };
-        let spent = self.read_spending(budget.owner, timeout).await?;
-        let total = spent.0.saturating_add(sum_amounts(submission.operations()).0);
-        let reason = UnsentReason::DailyLimit { spent, limit };
-        Ok((total > limit.0).then_some(Resolution::Unsent(reason)))
     }
 
     /// Fails if `call` needs a later rules version than the ledger has.

@@ -71,7 +71,12 @@ impl CallHandle {
             CallState::Pending(call) => (call.get_resolution()?, self.is_own(call)),
         };
         Some(match (resolution, &self.submitted) {
-            (Resolution::Saved(record), _) if record.is_missed_deadline() => {
+            (Resolution::Saved(record), own)
+                if record.is_missed_deadline()
+                    && own
+                        .as_ref()
+                        .is_none_or(|own| own.content_digest != record.content_digest) =>
+            {
                 Resolution::DeadlinePassed(record.clone())
             }
             (Resolution::Saved(record), Some(own)) if !own.is_content_of(record, client) => {

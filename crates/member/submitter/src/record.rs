@@ -1,7 +1,7 @@
 //! What a submitter takes, and what it returns.
 
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use silverbrook_client::{UnpaidProof, get_unix_time_ms};
@@ -90,8 +90,6 @@ pub enum Annotation {
     Refusal = 4,
     /// This call has no operations, and its key is a digest of the refused call's owner, key and contents.
     RefusedCall(RefusalCause) = 5,
-    /// This call has a placeholder, and uses up the key of an owner's call that has missed its deadline.
-    MissedDeadline(Option<Owner>) = 6,
 }
 
 /// A digest of the name of one of a member's callers.
@@ -247,7 +245,13 @@ impl Submission {
     /// The calls that stand for the submission in a request.
     pub(crate) fn create_calls(&self) -> impl Iterator<Item = Call> + use<> {
         let (call, alias_annotation) = match self.is_refusal() {
-            true => (create_placeholder(self.key, Annotation::Refusal), Annotation::Refusal),
+            true => (
+                Call {
+                    operations: self.operations().to_vec(),
+                    ..create_empty_call(self.key, Annotation::Refusal)
+                },
+                Annotation::Refusal,
+            ),
             false => (self.call.clone(), Annotation::Alias),
         };
         let alias = self.extension.alias.map(|key| create_empty_call(key, alias_annotation));
@@ -258,9 +262,12 @@ impl Submission {
         std::iter::once(call).chain(alias).chain(refused_call).chain(guards)
     }
 
-    /// The calls that save a missed deadline as the result of the key.
+    /// The calls that save a missed deadline as the result of the key. Only the contents mark it, because the
+    /// caches of earlier releases keep those, and drop an annotation that they do not know.
     pub fn create_missed_deadline_calls(&self) -> impl Iterator<Item = Call> + use<> {
-        let call = create_placeholder(self.key, Annotation::MissedDeadline(self.get_owner()));
+        let annotation = self.get_owner().map(|owner| encode(&Annotation::Owner(owner)));
+        let (key, annotation) = (Some(self.key), annotation.unwrap_or_default());
+        let call = Call { key, annotation, ..create_placeholder() };
         let alias = self.extension.alias.map(|key| create_empty_call(key, Annotation::Alias));
         std::iter::once(call).chain(alias)
     }
@@ -270,8 +277,15 @@ fn create_empty_call(key: KeyDigest, annotation: Annotation) -> Call {
     Call { key: Some(key), annotation: encode(&annotation), ..Call::default() }
 }
 
-fn create_placeholder(key: KeyDigest, annotation: Annotation) -> Call {
-    Call { operations: vec![Operation::PLACEHOLDER], ..create_empty_call(key, annotation) }
+fn create_placeholder() -> Call {
+    Call { operations: vec![Operation::PLACEHOLDER], ..Call::default() }
+}
+
+/// Whether a use of a caller's key with `content_digest`, other than a refusal, is a missed deadline.
+pub fn is_missed_deadline(content_digest: ContentDigest) -> bool {
+    static DIGEST: LazyLock<ContentDigest> =
+        LazyLock::new(|| create_placeholder().compute_content_digest());
+    content_digest == *DIGEST
 }
 
 /// Saturates at the largest amount.
@@ -291,13 +305,12 @@ impl Annotation {
     pub(crate) fn get_owner(self) -> Option<Owner> {
         match self {
             Self::Spending(Budget { owner, .. }, _) | Self::Owner(owner) => Some(owner),
-            Self::MissedDeadline(owner) => owner,
             Self::Alias | Self::Refusal | Self::RefusedCall(_) => None,
         }
     }
 
     /// `None` also for the annotation of another program.
-    pub fn decode(bytes: &[u8]) -> Option<Self> {
+    pub(crate) fn decode(bytes: &[u8]) -> Option<Self> {
         if bytes.is_empty() { None } else { borsh::from_slice(bytes).ok() }
     }
 }
@@ -326,7 +339,7 @@ impl CallRecord {
 
     /// Whether this is the record of a missed deadline, and not of a caller's operations.
     pub fn is_missed_deadline(&self) -> bool {
-        matches!(self.annotation, Some(Annotation::MissedDeadline(_)))
+        is_missed_deadline(self.content_digest)
     }
 
     /// What the call adds to a budget.

@@ -32,6 +32,19 @@ async fn pay_call(submitter: &Submitter, submission: Submission) -> Resolution {
     submitter.wait_for_resolution(&handle, TIMEOUT).await.unwrap()
 }
 
+/// A cache that format version 5 has filled keeps only the annotations that it knows.
+#[tokio::test]
+async fn missed_deadline_has_an_annotation_that_earlier_releases_keep() {
+    let ((ledger, ..), directory) = (start_ledger([Honest; 4]).await, tempdir().unwrap());
+    let (submitter, owner) =
+        (start_submitter(&ledger, directory.path(), false), Owner::from_name("desk"));
+    let submission = create_submission("key", 1).with_owner(owner, None);
+    let missed = pay_call(&submitter, submission.clone().with_deadline(Some(1))).await;
+    let Resolution::DeadlinePassed(record) = &missed else { panic!("{missed:?}") };
+    assert_eq!(record.annotation, Some(Annotation::Owner(owner)));
+    assert_eq!(pay_call(&submitter, submission).await, missed);
+}
+
 #[tokio::test]
 async fn refusal_ends_no_call_of_another_owner() {
     let ((ledger, ..), directory) = (start_ledger([Honest; 4]).await, tempdir().unwrap());

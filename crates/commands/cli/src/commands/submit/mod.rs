@@ -204,13 +204,13 @@ impl Arguments {
                      with {flags}"
                 );
             }
-            RunEnd::DeadlinePassed => {
+            RunEnd::DeadlinePassed(_) => {
                 return format!(
                     "{failure}, and --deadline has passed. To pay the others late, repeat this \
                      command with {flags} and a later --deadline"
                 );
             }
-            RunEnd::Expired => {
+            RunEnd::Expired(_) => {
                 format!("a request expired; {}", advise_on_expiry(context.ledger.client()).await)
             }
             RunEnd::Unknown(cause) => cause.clone(),

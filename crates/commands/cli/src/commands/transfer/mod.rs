@@ -20,7 +20,7 @@ use silverbrook_runs::{
     SavedCall, Turn, compute_call_key, explain_rejection, format_key_flag, generate_key,
 };
 use silverbrook_submitter::{
-    CallRecord, IdempotencyKey, Resolution, Submission, Submitter, ZeroLegs,
+    CallRecord, IdempotencyKey, KeyLookup, Resolution, Submission, Submitter, ZeroLegs,
 };
 use silverbrook_types::{
     AccountId, Amount, Call, GrantId, MemberIndex, Operation, Outcome, Reference, SignedRequest,
@@ -303,8 +303,10 @@ impl SubmissionArguments {
         result: &mut Value,
     ) -> anyhow::Result<CallEnd> {
         let resolution = match submitter.find_attempt(key, Some(call), self.timeout).await {
-            Ok(Some(handle)) => submitter.wait_for_resolution(&handle, self.timeout).await,
-            Ok(None) => return convert_end(Err(error), key),
+            Ok(KeyLookup::Known(handle)) => {
+                submitter.wait_for_resolution(&handle, self.timeout).await
+            }
+            Ok(KeyLookup::Unused(_)) => return convert_end(Err(error), key),
             Err(error) => return Ok(advise_retry(error, key)),
         };
         match resolution {
