@@ -18,7 +18,7 @@ The range covers 1,000 numbers beyond all that the proposer knows of, and an app
 so a proposer cannot retire a live account. **Cost:** the first opener spends that much of its quota, reads the table of accounts, sends four more requests, and owns that many empty accounts. Members that skip at once open up to 250 more each.
 At first a member with a small quota spent all of it, and got no account. It is now refused until another has skipped the range.
 
-A member's index is not retired. Only a quorum assigns one, and the manual says to admit members in their earlier order.
+A member's index is not retired, because the state root commits to the number of members. Only a quorum assigns one, and `change propose` refuses to give a discarded one to another name if its profile or a kept seal shows the first.
 
 ## Grants in a restart
 
@@ -31,7 +31,7 @@ A restart claims to lose nothing only if f + 1 approvers are intact, which `appl
 
 A debit of more than the supply is `insufficient_funds` for the owner, and `not_owner` for anybody else. That row replaces the placeholder of a creation, so the proof gives the status. A reader that looked up the owner
 would have left receipts wrong. The grant still enters the table, because later verdicts cannot wait for the proof. So a grant on an account that its signer opens later takes effect then, although its status was `unknown_account`.
-Commands and gateways refuse to sign one.
+Commands and gateways refuse to sign one. A tester used that to get a lock past a revocation, so each seal now removes such grants, and no read shows one to its grantee.
 
 ## A thief's lock
 

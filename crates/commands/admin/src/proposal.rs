@@ -22,6 +22,7 @@ use silverbrook_types::{
 use crate::change_file::{ChangeFile, ValidityArguments, open_optional_session, write_output};
 use crate::description::{describe_change, describe_new_member};
 use crate::restart::DraftArguments;
+use crate::seal_files::check_new_indexes;
 
 #[derive(clap::Args)]
 pub struct ProposeArguments {
@@ -33,6 +34,9 @@ pub struct ProposeArguments {
     restart: DraftArguments,
     #[command(flatten)]
     validity: ValidityArguments,
+    /// Let a new member take the index of another one, whose admission a restart has discarded
+    #[arg(long, requires = "add_member")]
+    reuse_index: bool,
     /// The change file, to send to the members
     #[arg(long, value_name = "FILE")]
     output: PathBuf,
@@ -107,7 +111,11 @@ impl ProposeArguments {
             return publish_proposal(&change, &restart.membership.descriptor, &self.output);
         }
         let actions = self.actions.list_actions()?;
-        let latest = self.ledger.open_session()?.fetch_latest_epoch();
+        let session = self.ledger.open_session()?;
+        let latest = session.fetch_latest_epoch();
+        if !self.reuse_index {
+            check_new_indexes(&session, &actions)?;
+        }
         let change = ChangeFile::new(&latest, Authority::Quorum, actions, self.validity)?;
         publish_proposal(&change, &latest.descriptor, &self.output)
     }

@@ -4,11 +4,14 @@ use std::path::{Path, PathBuf};
 
 use itertools::Itertools;
 use silverbrook_cli_support::epoch_cache::EpochCache;
-use silverbrook_cli_support::error::{InputContext, InputError};
+use silverbrook_cli_support::error::{InputContext, InputError, ensure_input};
 use silverbrook_cli_support::files::{read_file, write_file};
 use silverbrook_cli_support::session::Session;
+use silverbrook_cli_support::state_directory::assign_owner;
 use silverbrook_recovery::{KnownChain, Source};
-use silverbrook_types::{Action, BinaryFormat, CertifiedSeal, ChangeProposal, Epoch, EpochHistory};
+use silverbrook_types::{
+    Action, BinaryFormat, CertifiedSeal, ChangeProposal, Epoch, EpochHistory, MemberIndex,
+};
 
 use crate::submission::AppliedChange;
 
@@ -25,21 +28,63 @@ pub(crate) fn record_sealed_change(
 ) {
     let Some(applied) = AppliedChange::find(session.client.epochs(), proposal) else { return };
     let epochs = session.client.epochs().copy_through(applied.epoch);
-    let members = proposal.actions.iter().filter_map(Action::get_member);
+    let member_count = epochs.get_latest().descriptor.members.len();
+    let admissions =
+        proposal.actions.iter().filter(|action| matches!(action, Action::AddMember(_)));
+    let admitted = (0..member_count as u16).rev().take(admissions.count()).map(MemberIndex);
+    let members = proposal.actions.iter().filter_map(Action::get_member).chain(admitted);
     let key_paths = key_paths.iter().filter(|path| path.is_file());
     let directories = (members.map(|member| session.get_member_directory(member)))
         .chain(key_paths.map(|path| get_parent(path)));
+    let state = &session.state_directory;
+    let directories = directories.map(|directory| {
+        if directory == state.profile_directory { state.get_path().to_owned() } else { directory }
+    });
     for directory in directories.unique().filter(|directory| directory.join(".").is_dir()) {
         let path = get_record_path(&directory, &epochs);
         let write_record = || {
             let stored = path.exists().then(|| read_chains(&path, &epochs)).transpose()?;
             let stored = stored.into_iter().flatten().map(|chain| chain.epochs);
-            write_chains(&path, stored.chain([epochs.clone()]))
+            write_chains(&path, stored.chain([epochs.clone()])).map(|()| _ = assign_owner(&path))
         };
         if let Err(error) = write_record() {
             tracing::warn!("cannot record the change for a later restart of the ledger: {error:#}");
         }
     }
+}
+
+/// Fails if `actions` give an index to a new member that a discarded admission had given to another. A
+/// repeated grant to that index would reach the wrong member.
+pub(crate) fn check_new_indexes(session: &Session, actions: &[Action]) -> Result<(), InputError> {
+    let epochs = session.client.epochs();
+    let new_members = actions.iter().filter_map(|action| match action {
+        Action::AddMember(member) => Some(&member.name),
+        _ => None,
+    });
+    for (name, index) in new_members.zip(epochs.get_latest().descriptor.members.len()..) {
+        let member = MemberIndex(index as u16);
+        let mut directories = session.state_directory.list_paths();
+        directories.push(session.get_member_directory(member));
+        let mut chains = read_directory_chains(directories, epochs)?
+            .into_iter()
+            .map(|chain| chain.epochs)
+            .collect_vec();
+        for link in epochs.list_restarts() {
+            let branch = epochs.copy_through(link.seal.epoch);
+            _ = branch.append_trusted_seals(&link.decode_kept_seals().unwrap_or_default());
+            chains.push(branch);
+        }
+        for latest in chains.iter().map(EpochHistory::get_latest) {
+            let earlier = latest.descriptor.get_member(member).map_or(name, |record| &record.name);
+            ensure_input!(
+                earlier == name,
+                "{name:?} would get the index {member}, which {earlier:?} had in heights that a restart has \
+                 discarded, so a repeated grant would reach the wrong member. Admit {earlier:?} first, or give \
+                 --reuse-index once every member has dropped its calls to that index"
+            );
+        }
+    }
+    Ok(())
 }
 
 /// The records and epoch caches in `directories`. `ledger` is any chain of the ledger.

@@ -98,7 +98,7 @@ impl Drop for Subdirectory {
 
 /// Gives `path` to the owner of its directory, if root has created it. Returns false if this process is
 /// not root's, or root owns the directory.
-pub(crate) fn assign_owner(path: &Path) -> bool {
+pub fn assign_owner(path: &Path) -> bool {
     let directory = rustix::process::geteuid().is_root().then(|| get_parent(path).metadata());
     let Some(directory) = directory.and_then(Result::ok).filter(|it| it.uid() != ROOT_UID) else {
         return false;

@@ -39,7 +39,8 @@ struct StateFiles {
     written_record: Option<HeightRecord>,
     /// A greater height from another directory.
     imported_record: Option<HeightRecord>,
-    /// See [`Client::get_known_account_count`].
+    /// See [`Client::get_known_account_count`]. It also covers retired numbers, and outlasts the deletion
+    /// of the other files after a discarded seal.
     account_count: CounterFile,
     /// The latest epoch at the last store.
     known_epoch: Epoch,
@@ -170,7 +171,8 @@ impl StateFiles {
         if let Some(record) = client.get_persistent_height().filter(|record| record.height.0 > 0) {
             self.store_record(record);
         }
-        if let count @ 1.. = client.get_known_account_count() {
+        let retired_count = client.epochs().get_latest().descriptor.count_used_numbers();
+        if let count @ 1.. = client.get_known_account_count().max(retired_count) {
             self.account_count.raise_value(count.into());
         }
         self.epoch_cache.store(client.get_known_addresses());
@@ -216,7 +218,7 @@ impl Session {
 
 fn get_paths(client: &Client, directory: &Path) -> [PathBuf; 3] {
     let genesis_root = client.epochs().genesis_root().to_string();
-    ["verified-height", "verified-epoch", "verified-accounts"]
+    ["verified-height", "verified-epoch", "used-accounts"]
         .map(|name| directory.join(format!("{name}-{genesis_root:.16}")))
 }
 

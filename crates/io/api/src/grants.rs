@@ -57,7 +57,7 @@ pub struct GrantCursorError;
 pub struct GrantRecord {
     #[serde(flatten)]
     pub grant: GrantFields,
-    /// Null unless `owner` owns the account. Such a grant debits nothing, and its grantee never sees it.
+    /// Null unless `owner` owned the account when it gave the grant. Such a grant secures nothing, and its grantee never sees it.
     #[schema(value_type = Option<String>, required = true)]
     pub balance: Option<Amount>,
     /// The owner's transfer key was revoked, so the account takes no deposits until the lock ends or is renewed.

@@ -291,6 +291,17 @@ fn grant_on_a_foreign_account_is_rejected_in_no_feed_and_suspends_no_deposits() 
 }
 
 #[test]
+fn rejected_lock_on_an_account_that_is_opened_later_ends_with_the_revocation() {
+    let mut ledger = Ledger::new();
+    let operations =
+        [create_grant(ACCOUNT_COUNT, GRANTEE, EXPIRY_MS, true), Operation::OpenAccount];
+    assert_eq!(ledger.execute_operations(OWNER, &operations)[0], Outcome::UnknownAccount);
+    assert_eq!(borsh::from_slice::<GrantTable>(&encode(&ledger.table)).unwrap(), ledger.table);
+    ledger.execute_seal(Action::RevokeTransferKey { member: MemberIndex(OWNER) });
+    assert_eq!(ledger.table.compute_root(), None);
+}
+
+#[test]
 fn lock_of_a_revoked_key_takes_no_deposit_until_it_is_renewed_or_ended() {
     let mut ledger = Ledger::new();
     let id = ledger.give_grant(OWNER, 1, true);

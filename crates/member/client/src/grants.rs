@@ -235,7 +235,9 @@ impl VerifiedGrants {
         let clock = client.epochs().get_clock_at(self.header.height);
         self.iterate_live_grants().map(move |grant| {
             let account = self.accounts.get(&grant.terms.account);
-            let owned = account.filter(|account| account.owner == grant.id.get_owner());
+            let owned = account.filter(|account| {
+                account.owner == grant.id.get_owner() && grant.lock_state != LockState::Void
+            });
             let balance = owned.map(|account| account.balance);
             let suspends_deposits = grant.lock_state == LockState::Revoked;
             GrantRecord {

@@ -9,7 +9,7 @@ use silverbrook_client::{
     Completion, GroupReceiver, MAX_REQUESTS_IN_FLIGHT, SavedOperations, get_unix_time_ms,
 };
 use silverbrook_types::limits::{KEY_WINDOW_MS, MAX_EXPIRY_MS, MAX_REQUEST_CALLS};
-use silverbrook_types::{Amount, Call, KeyDigest, Lane, RequestId};
+use silverbrook_types::{Amount, Call, KeyDigest, Lane, Operation, RequestId};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, interval_at, sleep, sleep_until, timeout};
@@ -27,6 +27,8 @@ const MIN_SIGNING_INTERVAL: Duration = Duration::from_millis(1_500);
 const RECEIPT_GRACE_PERIOD: Duration = Duration::from_millis(200);
 /// A request is no longer sent this long after one of its calls has lost its permission.
 const PERMISSION_CHECK_INTERVAL: Duration = Duration::from_millis(500);
+/// The other calls of a request wait this long for the retired accounts to be opened.
+const MAX_SKIP_DURATION: Duration = Duration::from_secs(20);
 
 pub(crate) type Queue = mpsc::UnboundedReceiver<PendingCall>;
 
@@ -131,6 +133,13 @@ async fn send_request(
     let mut views = state.view.subscribe();
     let view = views.wait_for(|view| view.is_caught_up).await.map(|view| *view);
     let checked = view.expect("`state` holds the sender").cursor;
+    // A restart may have retired account numbers since the call was accepted.
+    if calls.iter().any(|call| call.as_ref().contains(&Operation::OpenAccount))
+        && let Err(error) =
+            state.client.skip_retired_accounts(&state.signer, MAX_SKIP_DURATION).await
+    {
+        tracing::warn!(%error, "the new account may get a retired number");
+    }
     // A call that is still unresolved after `checked` was read has an unused key at that height.
     let (unresolved, budget) = (calls, calls.first().and_then(get_budget));
     let spent = state.read_spent_amount(budget)?;

@@ -4,8 +4,8 @@ use silverbrook_types::{AccountId, Action, Ed25519PublicKey, Epoch, FinalityHead
 
 use crate::losses::check_losses;
 use crate::{
-    ApprovalTerms, ApprovedRestart, Consent, Evidence, Loss, LossCause, Losses, Refusal, Restart,
-    Source, check_key_changes,
+    ApprovalTerms, ApprovedRestart, Consent, DEFAULT_RETIRED_MARGIN, Evidence, Loss, LossCause,
+    Losses, Refusal, Restart, Source, check_key_changes,
 };
 
 pub struct ApprovalRequest {
@@ -61,7 +61,9 @@ pub fn decide_approval(
         (request.consent.discard_through, history.compute_start_ms(request.unix_ms));
     let accepted_losses = check_losses(restart, evidence, known_losses, discard_through, now_ms)?;
     check_key_changes(restart, &chains, &request.consent)?;
-    check_retired_accounts(restart, request.known_account_count, &accepted_losses)?;
+    let ends = chains.iter().map(|chain| chain.epochs.get_latest().descriptor.count_used_numbers());
+    let known_count = ends.fold(request.known_account_count, u32::max);
+    check_retired_accounts(restart, known_count, &accepted_losses)?;
     restart.check_times(request.unix_ms)?;
 
     let mut approved_restarts = evidence.approved_restarts.clone();
@@ -98,13 +100,18 @@ fn check_retired_accounts(
     known_count: u32,
     losses: &Losses,
 ) -> Result<(), Refusal> {
+    // Records of what an earlier restart has discarded stay for ever. Intact validators hold every other seal.
+    let is_earlier = |loss: &Loss| {
+        matches!(loss.cause, LossCause::Seal(_) | LossCause::ArchiveOfEarlierRestart)
+            && !restart.history.kept_epochs.list_restarts().is_empty()
+    };
     match restart.proposal.find_retired_accounts() {
-        None if losses.0.is_empty() => Ok(()),
+        None if losses.0.iter().all(is_earlier) => Ok(()),
         None => Err(Refusal::UndeclaredLoss(losses.clone())),
         Some(range) if known_count <= range.end.0 => Ok(()),
         Some(range) => Err(Refusal::ReusedAccount {
             account: AccountId(known_count - 1),
-            count: known_count.saturating_sub(range.start.0),
+            count: known_count.saturating_sub(range.start.0).saturating_add(DEFAULT_RETIRED_MARGIN),
         }),
     }
 }

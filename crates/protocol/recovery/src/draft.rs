@@ -9,6 +9,9 @@ use silverbrook_types::{
 use crate::membership::{list_revocations, select_kept_seals};
 use crate::{KeptHistory, KnownChain, Refusal, Restart};
 
+/// How many account numbers a restart retires beyond the evidence, unless the quotas are small.
+pub const DEFAULT_RETIRED_MARGIN: u32 = 1_000;
+
 pub struct DraftRequest {
     /// The validators at the halt, by the cooperative's own records, in increasing order.
     pub validators: Option<Vec<ValidatorIndex>>,
@@ -79,8 +82,8 @@ fn select_retired_accounts(
     chains: &[KnownChain],
 ) -> AccountRange {
     let known_end =
-        (chains.iter().map(|chain| chain.epochs.get_latest().descriptor.get_retired_end().0))
-            .chain([descriptor.get_retired_end().0, request.known_account_count])
+        (chains.iter().map(|chain| chain.epochs.get_latest().descriptor.count_used_numbers()))
+            .chain([descriptor.count_used_numbers(), request.known_account_count])
             .fold(request.account_count, u32::max);
     let end = known_end.saturating_add(request.retired_margin).min(MAX_ACCOUNTS);
     AccountRange { start: AccountId(request.account_count), end: AccountId(end) }

@@ -18,7 +18,7 @@ mod restart;
 mod time_repair;
 
 pub use approval::{ApprovalDecision, ApprovalRequest, decide_approval};
-pub use draft::{DraftRequest, add_validator_keys, create_draft};
+pub use draft::{DEFAULT_RETIRED_MARGIN, DraftRequest, add_validator_keys, create_draft};
 pub use evidence::{
     ApprovalTerms, ApprovedRestart, Consent, DiskEvidence, Evidence, KnownChain, KnownHeader,
     Source,

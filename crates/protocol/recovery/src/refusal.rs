@@ -59,8 +59,8 @@ pub enum Refusal {
     )]
     UnprovenHeights { intact_count: usize, required_count: usize },
     #[error(
-        "the profile has verified account {account}, whose number the restart would give to a new \
-         account; propose it again with `--retire-accounts {count}` or more"
+        "the profile or an earlier restart shows that account {account} may have been opened. The \
+         restart would give that number to a new account; propose it again with `--retire-accounts {count}`"
     )]
     ReusedAccount { account: AccountId, count: u32 },
     #[error(

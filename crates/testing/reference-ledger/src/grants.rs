@@ -32,6 +32,7 @@ impl LedgerWithGrants {
     pub fn start_batch(&mut self, timestamp_ms: u64, seal: Option<&Seal>) {
         self.timestamp_ms = timestamp_ms;
         self.grants.retain(|_, grant| timestamp_ms < grant.terms.expiry_ms);
+        self.grants.retain(|_, grant| seal.is_none() || grant.lock_state != LockState::Void);
         for action in seal.into_iter().flat_map(Seal::iterate_actions) {
             if let Action::RevokeTransferKey { member }
             | Action::SetFrozen { member, is_frozen: true } = *action
@@ -166,6 +167,9 @@ impl LedgerWithGrants {
                 Outcome::Granted(id)
             }
         };
+        if outcome != Outcome::Granted(id) {
+            grant.lock_state = LockState::Void;
+        }
         self.grants.insert((owner, terms.account), grant);
         outcome
     }

@@ -12,7 +12,8 @@ use silverbrook_cli_support::session::Session;
 use silverbrook_client::get_unix_time_ms;
 use silverbrook_node::UnfinalizedHeights;
 use silverbrook_recovery::{
-    DraftRequest, KnownChain, Restart, Source, add_validator_keys, create_draft,
+    DEFAULT_RETIRED_MARGIN, DraftRequest, KnownChain, Restart, Source, add_validator_keys,
+    create_draft,
 };
 use silverbrook_storage::StoredLedger;
 use silverbrook_types::limits::MAX_MEMBERS;
@@ -26,9 +27,6 @@ use super::proof::{AccountCountProof, RestartProof, VerifiedProof};
 use super::validator::MemberMedia;
 use crate::change_file::{ChangeFile, ValidityArguments, write_output};
 use crate::seal_files::read_chains;
-
-/// The next member that opens an account first opens the retired ones, which count against its quota.
-const MAX_DEFAULT_RETIRED_ACCOUNTS: u32 = 1_000;
 
 #[derive(clap::Args)]
 pub(crate) struct DraftArguments {
@@ -129,8 +127,9 @@ impl DraftArguments {
                  theirs, `change apply` will refuse this restart: propose it with --validators"
             );
         }
+        // The next member that opens an account first opens the retired ones, against its quota.
         let max_quota = state.quotas().iter().copied().max().unwrap_or(0);
-        let default_margin = (max_quota / 2).min(MAX_DEFAULT_RETIRED_ACCOUNTS);
+        let default_margin = (max_quota / 2).min(DEFAULT_RETIRED_MARGIN);
         let request = DraftRequest {
             may_discard_heights: self.finalized_only
                 || self.retire_accounts.is_some()

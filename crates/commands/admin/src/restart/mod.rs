@@ -44,7 +44,7 @@ pub(crate) struct RestartArguments {
     /// For a restart from a replaced branch: accept that it undoes the removals and key changes of these members, such as 1,3
     #[arg(long, value_name = "LIST", value_delimiter = ',', requires = "config")]
     undo_changes_of: Vec<MemberIndex>,
-    /// For a restart: the XDG_STATE_HOME of a gateway whose profile is read-only, or a copy of it. May be repeated [default: /var/lib/silverbrook-gateway, if it exists]
+    /// For a restart: the XDG_STATE_HOME of a gateway whose profile is read-only, or a copy of it. May be repeated. /var/lib/silverbrook-gateway is read too
     #[arg(long, value_name = "DIR", requires = "config")]
     gateway_state: Vec<PathBuf>,
 }
@@ -64,17 +64,10 @@ impl RestartArguments {
             self.gateway_state.is_empty() || ledger.profile.is_some() || ledger.cluster.is_some(),
             "--gateway-state needs --profile"
         );
-        let service = Some(PathBuf::from(SERVICE_STATE_HOME))
-            .filter(|path| self.config.is_some() && self.gateway_state.is_empty() && path.exists());
-        let mut paths = Vec::new();
-        for directory in self.gateway_state.iter().chain(&service) {
-            let context = format!(
-                "cannot read {}; give a readable copy with --gateway-state",
-                directory.display()
-            );
-            paths.extend(list_state_paths(directory).with_input_context(context)?);
+        match self.config {
+            Some(_) => collect_state_paths(&self.gateway_state, Path::new(SERVICE_STATE_HOME)),
+            None => Ok(Vec::new()),
         }
-        Ok(paths)
     }
 
     /// Returns `None` unless `change` is a restart, which alone needs `--config`.
@@ -268,6 +261,26 @@ impl RestartStep<'_> {
     }
 }
 
+/// A copy among `directories` may stand for a `service_home` that this user cannot read.
+fn collect_state_paths(
+    directories: &[PathBuf],
+    service_home: &Path,
+) -> Result<Vec<PathBuf>, InputError> {
+    let is_needed =
+        service_home.read_dir().is_ok() || directories.is_empty() && service_home.exists();
+    let mut paths = Vec::new();
+    for directory in
+        directories.iter().map(PathBuf::as_path).chain(is_needed.then_some(service_home))
+    {
+        let context = format!(
+            "cannot read {}; give a readable copy with --gateway-state",
+            directory.display()
+        );
+        paths.extend(list_state_paths(directory).with_input_context(context)?);
+    }
+    Ok(paths)
+}
+
 fn convert_refusal(refusal: Refusal) -> InputError {
     InputError(refusal.to_string())
 }
@@ -303,4 +316,17 @@ fn move_discarded_data(
         validator.stored = StoredLedger::read(&validator.config.data_dir, &epochs)?;
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn service_state_is_read_beside_the_given_directories() {
+        let crate_path = Path::new(env!("CARGO_MANIFEST_DIR"));
+        let [given, service_home] = ["src", "src/restart"].map(|name| crate_path.join(name));
+        let paths = collect_state_paths(std::slice::from_ref(&given), &service_home).unwrap();
+        assert_eq!(paths, [given, service_home]);
+    }
 }

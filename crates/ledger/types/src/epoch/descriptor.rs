@@ -138,6 +138,13 @@ impl EpochDescriptor {
         ranges.map(|range| range.end).max().unwrap_or_default()
     }
 
+    /// The account numbers that are retired, and the first one after them, which any member may have opened.
+    /// 0 if none is retired.
+    pub fn count_used_numbers(&self) -> u32 {
+        let AccountId(end) = self.get_retired_end();
+        end.saturating_add((end > 0).into())
+    }
+
     /// The sequence number of the next change of `authority`.
     pub fn get_sequence(&self, authority: Authority) -> Result<u32, ChangeError> {
         match authority {

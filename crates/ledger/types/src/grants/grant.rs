@@ -33,13 +33,16 @@ pub struct Grant {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum LockState {
-    /// Also the state of an unlocked grant, and of every grant in a verdict.
+    /// Also the state of a valid unlocked grant, and of every grant in a verdict.
     Unproved,
     /// The row of its creation or last renewal has proved that the id's owner owns the account.
     Proved,
     /// The owner's transfer key has since been revoked. A thief may have created the lock, so the
     /// account takes no deposits until the lock ends or the owner renews it.
     Revoked,
+    /// The row has shown that the id's owner did not own the account, so the result was a rejection. The
+    /// next seal or restart removes the grant. It may be unlocked.
+    Void,
 }
 
 /// The key of a grant in the table, and the order of every list of grants.
@@ -83,6 +86,7 @@ impl BorshSerialize for Grant {
             LockState::Unproved => u8::from(is_locked),
             LockState::Proved => 2,
             LockState::Revoked => 3,
+            LockState::Void => 4 + u8::from(is_locked),
         };
         (self.id, account, grantee, expiry_ms, code).serialize(writer)
     }
@@ -96,12 +100,13 @@ impl BorshDeserialize for Grant {
             0 | 1 => LockState::Unproved,
             2 => LockState::Proved,
             3 => LockState::Revoked,
+            4 | 5 => LockState::Void,
             _ => {
-                let message = format!("the lock state is {code}, expected 0 to 3");
+                let message = format!("the lock state is {code}, expected 0 to 5");
                 return Err(io::Error::new(io::ErrorKind::InvalidData, message));
             }
         };
-        let terms = GrantTerms { account, grantee, expiry_ms, is_locked: code > 0 };
+        let terms = GrantTerms { account, grantee, expiry_ms, is_locked: !matches!(code, 0 | 4) };
         Ok(Self { id, terms, lock_state })
     }
 }

@@ -74,8 +74,8 @@ impl GrantTable {
     }
 
     /// The table for the verdicts of the next batch of the same epoch. It takes the verdicts of `batch`
-    /// as they are, so a valid batch needs no other input. No header binds it, because it marks no lock
-    /// as [`LockState::Proved`].
+    /// as they are, so a valid batch needs no other input. No header binds it, because it marks no grant
+    /// as [`LockState::Proved`] or [`LockState::Void`].
     #[must_use]
     pub fn apply_batch(&self, timestamp_ms: u64, batch: &Batch) -> Self {
         self.apply_executed_batch(timestamp_ms, batch, &[])
@@ -98,6 +98,9 @@ impl GrantTable {
         let restart = batch.get_grant_decisions().and_then(|decisions| decisions.restart.as_ref());
         let table = self.apply_restart(restart);
         let mut update = table.start_update(timestamp_ms);
+        if batch.seal.is_some() {
+            update.remove_void_grants();
+        }
         for action in batch.seal.iter().flat_map(|seal| seal.iterate_actions()) {
             update.apply_action(action);
         }
@@ -109,6 +112,11 @@ impl GrantTable {
                         if grant.terms.is_locked =>
                     {
                         update.insert_grant(Grant { lock_state: LockState::Proved, ..grant })
+                    }
+                    (Verdict::GrantedIfOwner(grant), Some(&outcome))
+                        if !verdict.explains_outcome(outcome) =>
+                    {
+                        update.insert_grant(Grant { lock_state: LockState::Void, ..grant })
                     }
                     _ => update.apply_verdict(verdict),
                 }
@@ -128,6 +136,7 @@ impl GrantTable {
                 terms.expiry_ms = effects.convert_expiry(terms.expiry_ms);
             }
         }
+        update.remove_void_grants();
         effects.revoked_members.iter().for_each(|&member| update.revoke_grants(member));
         effects.ended_grants.iter().for_each(|&id| update.end_grant(id));
         update.into_table()
@@ -218,6 +227,15 @@ impl TableUpdate<'_> {
         for grant in self.edit_grants(owner) {
             if grant.lock_state == LockState::Proved {
                 grant.lock_state = LockState::Revoked;
+            }
+        }
+    }
+
+    fn remove_void_grants(&mut self) {
+        let is_void = |grant: &Grant| grant.lock_state == LockState::Void;
+        for (owner, owned) in self.base.iterate_owners() {
+            if owned.grants.iter().any(is_void) {
+                self.edit_grants(owner).retain(|grant| !is_void(grant));
             }
         }
     }

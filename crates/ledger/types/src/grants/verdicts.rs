@@ -247,7 +247,7 @@ impl TableUpdate<'_> {
     }
 
     fn check_end(&self, signer: MemberIndex, grant_id: GrantId) -> Result<Grant, Denial> {
-        // Voters differ in whether they know that a lock is proved, so the verdict omits its state.
+        // Voters differ in whether they know the outcome of its row, so the verdict omits its state.
         let grant = Grant::new(grant_id, self.find_by_id(grant_id).ok_or(Denial::NoGrant)?.terms);
         if signer == grant.terms.grantee {
             Ok(grant)

@@ -5,8 +5,8 @@ use serde_json::json;
 use crate::epochs::grants::{expect_debit, give_grant};
 use crate::epochs::members::add_validator;
 use crate::epochs::restart::{
-    format_approval, format_config_path, format_proposal, propose_restart, submit_proposal,
-    wait_for_height,
+    delete_data_directories, format_approval, format_config_path, format_proposal,
+    format_undeclared_proposal, propose_restart, submit_proposal, wait_for_height,
 };
 use crate::epochs::restart_evidence::{complete_restart, halt_ledger, start_with_backup};
 use crate::epochs::restart_key_changes::{CONSENT, lose_later_heights, propose_with_changes_of};
@@ -36,7 +36,7 @@ fn payment_to_a_discarded_account_reaches_no_new_owner() {
 
     let approval = format!("{} --cluster net {CONSENT}", format_approval(0));
     submit_proposal(&workspace, &format!("{} --retire-accounts 1", format_proposal(0)));
-    workspace.expect_error(2, &approval, "`--retire-accounts 2`");
+    workspace.expect_error(2, &approval, "`--retire-accounts 1002`");
     propose_restart(&workspace, 0);
     let proposal = workspace.read_file("restart.json");
     workspace.write_file("restart.json", proposal.replace("\"start\": 8", "\"start\": 7"));
@@ -55,6 +55,38 @@ fn payment_to_a_discarded_account_reaches_no_new_owner() {
     }
     accounts.into_iter().for_each(|to| drop(workspace.expect_json(0, &format_payment(to))));
     audit_ledger(&workspace, &devnet, 0);
+}
+
+#[test]
+fn second_restart_from_the_same_backup_retires_more_and_a_waiting_opening_skips_the_range() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let (mut devnet, height) = start_with_backup(&workspace);
+    let (gateway, caller) = start_gateway(&workspace, CREATE);
+    caller.wait_until_ready();
+    // Every validator keeps its heights, so the gateway survives the restart.
+    halt_ledger(&workspace, &devnet, height, &[]);
+    assert!(caller.post_once("/v1/accounts?wait_ms=100", "open", json!({}))["code"].is_string());
+    propose_restart(
+        &workspace,
+        (0..3).max_by_key(|&index| propose_restart(&workspace, index)).unwrap(),
+    );
+    complete_restart(&workspace, &mut devnet, "");
+    submit_transfer(&workspace, 0, "");
+    caller.wait_until_ready();
+    assert_eq!(caller.post_json("/v1/accounts", "open", json!({}))["results"][0]["account"], 1008);
+
+    drop(gateway);
+    (0..3).for_each(|_| drop(devnet.stop_restarted_validator()));
+    delete_data_directories(&devnet, &[0, 1]);
+    for config in [0, 1].map(format_config_path) {
+        workspace.expect_json(0, &format!("backup restore --config {config} --backup old-backup"));
+    }
+    // The profile shows the first restart, but no longer the account.
+    let counter = format!("net/used-accounts-{:.16}", devnet.get_genesis_root());
+    std::fs::remove_file(workspace.get_path(&counter)).unwrap();
+    propose_restart(&workspace, 0);
+    let approval = format!("{} --cluster net {CONSENT}", format_approval(1));
+    workspace.expect_error(2, &approval, "`--retire-accounts 2001`");
 }
 
 #[test]
@@ -136,6 +168,37 @@ fn member_whose_admission_was_discarded_cannot_rejoin_with_its_revoked_key() {
         "change propose --cluster net --output again.json --add-member net/validator-4/member.json";
     workspace.expect_json(0, admission);
     workspace.expect_error(2, &format!("change apply again.json {CLUSTER}"), "retired key");
+}
+
+#[test]
+fn discarded_index_needs_consent_for_another_member_and_blocks_no_later_restart() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let (mut devnet, _) = start_with_backup(&workspace);
+    let join = |directory: &str, name: &str| {
+        let root = devnet.get_genesis_root();
+        workspace.expect_json(
+            0,
+            &format!("change join --dir {directory} --name {name} --genesis-root {root}"),
+        );
+    };
+    join("net/validator-4", "market");
+    join("stranger", "stranger");
+    apply_change(&workspace, "--add-member net/validator-4/member.json --set-quota 1=7");
+    lose_later_heights(&workspace, &devnet);
+    propose_restart(&workspace, 0);
+    complete_restart(&workspace, &mut devnet, CONSENT);
+    let height = submit_transfer(&workspace, 0, "");
+    let admission = "change propose --cluster net --output again.json --add-member";
+    workspace.expect_error(2, &format!("{admission} stranger/member.json"), "\"market\" had");
+    workspace.expect_json(0, &format!("{admission} stranger/member.json --reuse-index"));
+    workspace.expect_json(0, &format!("{admission} net/validator-4/member.json"));
+
+    // Member 1 keeps its record of the discarded seal.
+    wait_for_height(&workspace, 1, height);
+    (0..3).for_each(|_| drop(devnet.stop_restarted_validator()));
+    submit_proposal(&workspace, &format_undeclared_proposal(1));
+    assert!(!workspace.read_file("restart.json").contains("discard_heights"));
+    workspace.expect_json(0, &format!("{} {CONSENT}", format_approval(1)));
 }
 
 #[test]

@@ -63,7 +63,11 @@ fn command_of_root_leaves_the_state_to_the_owner_of_the_profile() {
     for entry in WalkDir::new(&directory).into_iter().flatten() {
         _ = chown(entry.path(), Some(65534), Some(65534));
     }
-    for command in ["transfer --from 0 --to 1 --amount 1", "open-account --key first"] {
+    for command in [
+        "transfer --from 0 --to 1 --amount 1",
+        "open-account --key first",
+        "revoke-key --admin-key net/validator-0/admin.key",
+    ] {
         workspace.expect_json(0, &format!("{command} {profile} --timeout 300"));
     }
     let owner = directory.metadata().unwrap().uid();

@@ -20,7 +20,6 @@ use crate::epochs::restart_key_changes::CONSENT;
 use crate::epochs::{CLUSTER, submit_transfer, wait_until_voting};
 use crate::gateway::{CREATE, Caller, RESTART, start_gateway_in};
 use crate::harness::{BINARY, Process, Workspace, lock_machine};
-use crate::system_faults::start_wrapped_validators;
 
 const GENESIS_BALANCE: i64 = 1_000_000_000;
 
@@ -246,7 +245,8 @@ fn record_across_a_discarding_restart_and_a_time_repair_pays_each_key_once_to_it
     (0..4).for_each(|index| wait_until_voting(&workspace, devnet.get_field(index, "api_url")));
     (0..4).for_each(|_| drop(devnet.stop_restarted_validator()));
     let wrapper = format_clock_wrapper("+1d");
-    let validators = start_wrapped_validators(&workspace, &devnet, |_| wrapper.clone());
+    let prefix = Vec::from_iter(wrapper.split(' '));
+    let validators = [0, 1, 2, 3].map(|index| devnet.start_validator(&workspace, index, &prefix));
     let command = format!("{wrapper} {} transfer {CLUSTER} --from 3 --to 7 --amount 9", *BINARY);
     workspace.start_process(command.split(' ')).expect_json(0);
     drop(validators);
