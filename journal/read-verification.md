@@ -20,7 +20,10 @@ So the client accepts a common prefix. It prefers equal pages for 2 s, because a
 
 ## What still has no proof
 
-A statement, a search and the past balance of one account rest on the own validator, or on f + 1 others. Two ways to end that were examined, and neither was built:
+A search now takes only the heights of its matches from the own validator, and reads those heights from the proved feed. So that validator can omit a payment, but cannot show one that was never made.
+It costs one call for each height with a match, and a page ends after 100 such heights.
+
+A statement, the past balance of one account, and the completeness of a search rest on the own validator, or on f + 1 others. Two ways to end that were examined, and neither was built:
 
 - **Always ask f + 1.** With 400 validators, each page would be computed 267 times, and after pruning only the own validator has the answer to a search.
 - **Derive them from the proved feed.** That shows every omission, but reads the member's whole feed for the period instead of an index, and a statement also needs a proved balance at one end, which for a past height is the table of all accounts.

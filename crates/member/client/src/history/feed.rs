@@ -86,12 +86,23 @@ impl HistoryReader {
         let wait_ms = query.to_height.map_or(query.wait_ms, |_| Some(0));
         self.wait_for_height(cursor.height, wait_ms).await?;
         if query.reference.is_some() {
-            return self.read_unproved_feed(member, query, None).await;
+            let page = self.read_unproved_feed(member, query, None).await?;
+            return self.prove_matches(member, query, page).await;
         }
+        self.read_listing_page(member, query).await
+    }
+
+    /// For a query without a reference, whose heights are finalized.
+    pub(super) async fn read_listing_page(
+        &self,
+        member: MemberIndex,
+        query: &FeedQuery,
+    ) -> Result<FeedPage, ClientError> {
+        let cursor = query.get_start().max(Cursor { height: Height(1), index: 0 });
         let limit = query.limit.unwrap_or(DEFAULT_PAGE_ENTRIES).clamp(1, MAX_PAGE_ENTRIES);
         let verified_height = self.client.get_verified_height();
         let proved = match cursor.height.previous() <= verified_height {
-            true => self.read_proved_feed(member, cursor, limit).await?,
+            true => self.read_proved_feed(member, (cursor, query.to_height), limit).await?,
             false => None,
         };
         let Some(proved) = proved else {
@@ -144,7 +155,7 @@ impl HistoryReader {
     async fn read_proved_feed(
         &self,
         member: MemberIndex,
-        cursor: Cursor,
+        (cursor, to_height): (Cursor, Option<Height>),
         limit: usize,
     ) -> Result<Option<Arc<ProvedFeed>>, ClientError> {
         let (timeline, after) = (self.client.epochs().get_timeline(), cursor.height.previous());
@@ -157,8 +168,15 @@ impl HistoryReader {
             return Ok(Some(proved));
         }
         let min_height = self.client.get_verified_height();
-        let query =
-            LaneQuery { after, since_ms: 0, min_height, limit: Some(limit), wait_ms: Some(0) };
+        // A proof holds whole heights, so its first entry brings all of one.
+        let entry_limit = if to_height == Some(cursor.height) { 1 } else { limit };
+        let query = LaneQuery {
+            after,
+            since_ms: 0,
+            min_height,
+            limit: Some(entry_limit),
+            wait_ms: Some(0),
+        };
         let read = self.read_transfer_page(member, query).await?;
         let proved = read
             .map(|(page, header)| Arc::new(ProvedFeed { member, timeline, after, page, header }));

@@ -11,6 +11,7 @@ mod own_validator;
 mod past;
 mod period;
 mod prefix;
+mod search;
 mod tally;
 
 use std::sync::Arc;

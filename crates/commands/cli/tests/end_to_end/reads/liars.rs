@@ -157,6 +157,24 @@ fn one_lying_validator_changes_no_read_but_the_unproved_ones_of_its_own_member()
 }
 
 #[test]
+fn own_validator_omits_a_match_of_a_search_but_alters_none() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let devnet = workspace.start_devnet("--accounts 8");
+    (0..3).for_each(|_| _ = pay_reference(&workspace));
+    let (validator, profile) = LyingValidator::start(&workspace, &devnet, 0);
+    let list_matches = || {
+        let output = workspace.run_command(&format!("feed --reference 7 {profile} --timeout 120"));
+        Vec::from_iter(
+            output.stdout.lines().filter(|line| line.contains("amount")).map(str::to_owned),
+        )
+    };
+    wait_until("the validator has all three", || list_matches().len() == 3);
+    let expected = list_matches();
+    *validator.lie.lock() = Lie::OnlyJson;
+    assert_eq!(list_matches(), expected[..2]);
+}
+
+#[test]
 fn statement_is_read_from_two_validators_that_end_its_pages_differently() {
     let (_machine, workspace) = (lock_machine(), Workspace::new());
     let devnet = workspace.start_devnet("--accounts 8");
