@@ -19,8 +19,8 @@ use silverbrook_api::server::{ProblemResponse, Query};
 use silverbrook_api::{ErrorCode, Problem, convert_wait};
 use silverbrook_client::Rfc3339Time;
 use silverbrook_runs::{
-    ControlTotals, FileRefusal, LedgerTime, PayeeCache, PaymentFile, RowReport, RunError,
-    SavedCall, SavedIds, Turn, WOULD_APPLY, format_time, predict_file,
+    ControlTotals, FileCheck, FileRefusal, LedgerTime, PayeeCache, PaymentFile, RowReport,
+    RunError, SavedCall, SavedIds, Turn, WOULD_APPLY, format_time, predict_file,
 };
 use silverbrook_submitter::{CallGuard, CallRecord, Resolution};
 use silverbrook_table::LineErrors;
@@ -139,7 +139,13 @@ pub async fn submit_run(
         turn: Default::default(),
         _reservation: reservation,
     });
-    let outcomes = async { run.check_saved_ids(run.resolve_call().await?).await }.await;
+    let outcomes = match run.resolve_call().await {
+        Ok(outcomes) => run.check_saved_ids(outcomes).await,
+        Err(problem) if problem.code == ErrorCode::DeadlinePassed => {
+            run.check_name_unused().await.and(Err(problem))
+        }
+        result => result,
+    };
     let Run { gateway, caller, query, .. } = &*run;
     match &outcomes {
         Ok(RunOutcomes::Saved(record)) if !query.dry_run => {
@@ -294,6 +300,19 @@ impl Run {
 
     /// The search includes every payment through `height`.
     async fn check_rows_unpaid(&self, height: Height) -> Result<CallGuard> {
+        self.search_payments(height).await?.verdict.map_err(describe_refusal)
+    }
+
+    /// For a key that has missed its deadline. `submit` may have paid late under that name.
+    async fn check_name_unused(&self) -> Result<()> {
+        let height = self.gateway.submitter.confirm_height(READ_TIMEOUT).await;
+        match self.search_payments(height.map_err(GatewayError::from)?).await?.verdict {
+            Err(refusal @ FileRefusal::UsedName { .. }) => Err(describe_refusal(refusal)),
+            _ => Ok(()),
+        }
+    }
+
+    async fn search_payments(&self, height: Height) -> Result<FileCheck> {
         let Self { gateway, caller, query, file, .. } = self;
         let file_query = FileQuery {
             key: caller.key.clone(),
@@ -304,7 +323,7 @@ impl Run {
         };
         let check = gateway.paid_rows.check_file(file, file_query, height).await?;
         *self.turn.lock() = check.turn;
-        check.verdict.map_err(describe_refusal)
+        Ok(check)
     }
 
     /// A saved key has its result only for the ids that it has paid, which its content digest omits.

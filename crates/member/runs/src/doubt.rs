@@ -27,6 +27,8 @@ pub struct Doubt {
     cause: String,
     pub(crate) details: Vec<String>,
     pub choices: Vec<Choice>,
+    /// The payment's name or key has paid in another way.
+    pub is_used_name: bool,
 }
 
 #[derive(Debug)]
@@ -118,7 +120,7 @@ impl Doubt {
     }
 
     pub(crate) fn from_name_use(index: &Index, name_use: &NameUse) -> Self {
-        Self::new(match name_use {
+        let doubt = Self::new(match name_use {
             NameUse::Call(saved) => format!(
                 "this name is the key of a command or a gateway's file, which was paid on {} at height {}. \
                  Repeat that call to get its result, or give a new payment a new name",
@@ -133,7 +135,8 @@ impl Doubt {
             NameUse::Release1Run => "release 1 began this run, and only its journal shows which rows it \
                 paid. Repeat the command on the host that has the journal, or give a copy as --journal"
                 .to_owned(),
-        })
+        });
+        Self { is_used_name: true, ..doubt }
     }
 
     pub(crate) fn from_unchecked_call(index: &Index, gap: LedgerTime) -> Self {
@@ -152,7 +155,7 @@ impl Doubt {
     }
 
     fn new(cause: String) -> Self {
-        Self { cause, details: Vec::new(), choices: Vec::new() }
+        Self { cause, details: Vec::new(), choices: Vec::new(), is_used_name: false }
     }
 
     fn add_choice(&mut self, meaning: Meaning, flags: String) {

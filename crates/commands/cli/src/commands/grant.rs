@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use anyhow::{Context, bail};
+use anyhow::{Context, anyhow, bail, ensure};
 use serde_json::json;
-use silverbrook_api::{Cursor, GrantCursor, GrantRecord, GrantRole};
+use silverbrook_api::{GrantCursor, GrantRecord, GrantRole};
 use silverbrook_client::{ClientError, LaneReader, RequestSigner, Rfc3339Time, VerifiedPage};
 use silverbrook_types::limits::{MAX_MEMBER_GRANTS, MAX_PAGE_ENTRIES};
 use silverbrook_types::{
@@ -106,32 +106,16 @@ impl Arguments {
                 let (session, SubmissionArguments { member, timeout, .. }) =
                     (terms.ledger.open_session()?, &terms.submission);
                 let signer = session.load_debit_signer(*member, account, *timeout).await?;
-                terms.submit_grant(&session, &signer, account, grantee, None).await
+                session.refresh_epochs();
+                let grant = terms.create_terms(&session, account, grantee);
+                terms.submit_grant(&session, &signer, grant, None).await
             }
-            Self::Renew { grant_id, mut terms } => {
+            Self::Renew { grant_id, terms } => {
                 let (session, SubmissionArguments { member, timeout, .. }) =
                     (terms.ledger.open_session()?, &terms.submission);
                 let member = member.or(terms.ledger.cluster.as_ref().map(|_| grant_id.get_owner()));
                 let signer = session.wait_for_signer(member, *timeout)?;
-                // A rerun repeats the saved terms, whatever has become of the grant.
-                let record = terms.submission.find_saved_record(&session, &signer).await?;
-                let saved = match record.filter(|it| it.outcomes == [Outcome::Granted(grant_id)]) {
-                    Some(record) => {
-                        let position = Cursor { height: record.height, index: record.first_index };
-                        find_grant_terms(&session, grant_id, position, *timeout).await?
-                    }
-                    None => None,
-                };
-                let (account, grantee, is_locked) = match saved {
-                    Some(saved) => (saved.account, saved.grantee, saved.is_locked),
-                    None => {
-                        let grant =
-                            read_grant(&session, grant_id, Height(0), *timeout).await?.grant;
-                        (grant.account, grant.grantee, grant.is_locked)
-                    }
-                };
-                terms.lock |= is_locked;
-                terms.submit_grant(&session, &signer, account, grantee, Some(grant_id)).await
+                terms.renew_grant(&session, &signer, grant_id).await
             }
             Self::End { ledger, grant_id, submission } => {
                 let session = ledger.open_session()?;
@@ -172,17 +156,57 @@ impl Arguments {
 }
 
 impl TermArguments {
-    async fn submit_grant(
+    /// A rerun repeats the saved call, whatever has become of the grant.
+    async fn renew_grant(
         &self,
         session: &Session,
         signer: &RequestSigner,
+        grant_id: GrantId,
+    ) -> anyhow::Result<()> {
+        let timeout = self.submission.timeout;
+        let record = self.submission.find_saved_record(session, signer).await?;
+        session.refresh_epochs();
+        let Some(record) = record else {
+            let grant = read_grant(session, grant_id, Height(0), timeout).await?.grant;
+            let mut terms = self.create_terms(session, grant.account, grant.grantee);
+            terms.is_locked |= grant.is_locked;
+            self.submit_grant(session, signer, terms, Some(grant_id)).await?;
+            return match self.create_call(session, terms, Some(grant_id)).operations[0] {
+                Operation::RenewGrant { .. } => Ok(()),
+                _ => self.check_same_grant(session, grant_id, grant.account).await,
+            };
+        };
+        let is_renewed = record.outcomes == [Outcome::Granted(grant_id)];
+        let start = if is_renewed { record.height } else { Height(1) };
+        let (account, grantee) = find_parties(session, grant_id, start, timeout).await?;
+        let mut terms = self.create_terms(session, account, grantee);
+        // The saved call has the lock that the grant had then.
+        let call = self.create_call(session, terms, Some(grant_id));
+        terms.is_locked |=
+            !session.client.is_same_grant_call(&call, record.height, record.content_digest);
+        self.submit_grant(session, signer, terms, Some(grant_id)).await?;
+        match record.outcomes[..] {
+            [Outcome::Granted(new_id)] if !is_renewed => Err(describe_new_grant(grant_id, new_id)),
+            _ => Ok(()),
+        }
+    }
+
+    fn create_terms(
+        &self,
+        session: &Session,
         account: AccountId,
         grantee: MemberIndex,
-        renewed_id: Option<GrantId>,
-    ) -> anyhow::Result<()> {
-        session.refresh_epochs();
+    ) -> GrantTerms {
         let expiry_ms = session.client.convert_grant_expiry(self.expires_at);
-        let terms = GrantTerms { account, grantee, expiry_ms, is_locked: self.lock };
+        GrantTerms { account, grantee, expiry_ms, is_locked: self.lock }
+    }
+
+    fn create_call(
+        &self,
+        session: &Session,
+        terms: GrantTerms,
+        renewed_id: Option<GrantId>,
+    ) -> Call {
         let rules_version = session.client.epochs().get_latest().descriptor.rules_version;
         let renewal =
             (renewed_id.map(|grant_id| Operation::RenewGrant { grant_id, terms, reference: 0 }))
@@ -192,6 +216,17 @@ impl TermArguments {
             renewal.unwrap_or(Operation::CreateGrant { terms, reference: 0 }),
             self.reference.clone(),
         );
+        call
+    }
+
+    async fn submit_grant(
+        &self,
+        session: &Session,
+        signer: &RequestSigner,
+        terms: GrantTerms,
+        renewed_id: Option<GrantId>,
+    ) -> anyhow::Result<()> {
+        let call = self.create_call(session, terms, renewed_id);
         signer.check_rules(&call).with_input_context("cannot sign")?;
         let timeout = self.submission.timeout;
         let check_parties = || session.client.check_grant_parties(signer.member(), terms, timeout);
@@ -205,11 +240,7 @@ impl TermArguments {
             Err(ClientError::Refused(problem)) => bail!(InputError(problem.detail)),
             result => result?,
         }
-        self.submission.submit_call(session, signer, call).await?;
-        match renewed_id.filter(|_| renewal.is_none()) {
-            Some(grant_id) => self.check_same_grant(session, grant_id, account).await,
-            None => Ok(()),
-        }
+        self.submission.submit_call(session, signer, call).await
     }
 
     /// Rules version 2 has no renewal, so the command creates a grant if the old one has ended meanwhile.
@@ -224,41 +255,35 @@ impl TermArguments {
         let page =
             session.client.list_grants((owner, GrantRole::Owner), cursor, 1, Height(0), timeout);
         match page.await?.grants.first().map(|record| record.grant) {
-            Some(grant) if grant.account == account && grant.grant_id != grant_id => bail!(
-                "grant {grant_id} ended before the renewal, which created the new grant {}; end it, or ask \
-                 its grantee to end it if it is a lock. Rules version 3 prevents this",
-                grant.grant_id
-            ),
+            Some(grant) if grant.account == account && grant.grant_id != grant_id => {
+                Err(describe_new_grant(grant_id, grant.grant_id))
+            }
             _ => Ok(()),
         }
     }
 }
 
-/// The grantee of a grant that is live or, unless that is pruned, has ever been.
-pub async fn find_grantee(
-    session: &Session,
-    grant_id: GrantId,
-    timeout: Duration,
-) -> anyhow::Result<MemberIndex> {
-    if let Some(record) = session.client.get_grant(grant_id, Height(0), timeout).await? {
-        return Ok(record.grant.grantee);
-    }
-    let start = Cursor { height: Height(1), index: 0 };
-    let terms = find_grant_terms(session, grant_id, start, timeout).await?;
-    terms.map(|terms| terms.grantee).with_context(|| format!("grant {grant_id} is unknown"))
+fn describe_new_grant(grant_id: GrantId, new_id: GrantId) -> anyhow::Error {
+    anyhow!(
+        "grant {grant_id} ended before the renewal, which created the new grant {new_id}; end it, or ask \
+         its grantee to end it if it is a lock. Rules version 3 prevents this"
+    )
 }
 
-/// The terms of the grant's first creation or renewal at or after `start`, from its owner's feed.
-async fn find_grant_terms(
+/// The account and the grantee of a grant that is live, or was created or renewed at `start` or later.
+pub async fn find_parties(
     session: &Session,
     grant_id: GrantId,
-    start: Cursor,
+    start: Height,
     timeout: Duration,
-) -> anyhow::Result<Option<GrantTerms>> {
+) -> anyhow::Result<(AccountId, MemberIndex)> {
+    if let Some(record) = session.client.get_grant(grant_id, Height(0), timeout).await? {
+        return Ok((record.grant.account, record.grant.grantee));
+    }
     let owner = session.resolve_member(Some(grant_id.get_owner()))?;
     let client = session.get_member_client(owner)?;
     let reader = LaneReader::new(&client, owner, Lane::Keys).with_timeout(timeout);
-    let mut after = start.height.previous();
+    let mut after = start.previous();
     loop {
         let VerifiedPage { page, header } =
             reader.read_feed_page(LaneStart { after, since_ms: 0 }, None).await?;
@@ -266,15 +291,12 @@ async fn find_grant_terms(
             for entry in &link.entries {
                 if let Some(GrantEvent::Created(grant)) = entry.grant
                     && grant.id == grant_id
-                    && (link.height, entry.index) >= (start.height, start.index)
                 {
-                    return Ok(Some(grant.terms));
+                    return Ok((grant.terms.account, grant.terms.grantee));
                 }
             }
         }
-        if page.is_caught_up {
-            return Ok(None);
-        }
+        ensure!(!page.is_caught_up, "grant {grant_id} is unknown");
         after = header.height;
     }
 }

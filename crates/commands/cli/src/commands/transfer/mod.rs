@@ -23,15 +23,15 @@ use silverbrook_submitter::{
     CallRecord, IdempotencyKey, KeyLookup, Resolution, Submission, Submitter, ZeroLegs,
 };
 use silverbrook_types::{
-    AccountId, Amount, Call, GrantId, MemberIndex, Operation, Outcome, Reference, SignedRequest,
-    Transfer, encode,
+    AccountId, Amount, Call, GrantId, Height, MemberIndex, Operation, Outcome, Reference,
+    SignedRequest, Transfer, encode,
 };
 use tokio::time::Instant;
 
 pub use self::dry_run::check_payable;
 use self::dry_run::print_prediction;
 use self::pending::{PendingFile, find_paid_command};
-use super::grant::{explain_denial, find_grantee};
+use super::grant::{explain_denial, find_parties};
 use crate::arguments::parse_seconds;
 use crate::error::{InputContext, InputError};
 use crate::files::OutputFile;
@@ -113,7 +113,7 @@ impl Arguments {
         let session = ledger.open_session()?;
         let (mut member, timeout) = (submission.member, submission.timeout);
         if let Some(id) = grant_id.filter(|_| member.is_none() && ledger.cluster.is_some()) {
-            member = Some(find_grantee(&session, id, timeout).await?);
+            member = Some(find_parties(&session, id, Height(1), timeout).await?.1);
         }
         let signer = session.load_debit_signer(member, from, timeout).await?;
         let mut call = Call::default();
@@ -251,7 +251,7 @@ impl SubmissionArguments {
             return Ok(None);
         };
         match submitter.wait_for_resolution(&handle, self.timeout).await.context(advice)? {
-            Resolution::Saved(record) => Ok(Some(record)),
+            Resolution::Saved(record) | Resolution::DeadlinePassed(record) => Ok(Some(record)),
             _ => Ok(None),
         }
     }
@@ -310,6 +310,10 @@ impl SubmissionArguments {
             Err(error) => return Ok(advise_retry(error, key)),
         };
         match resolution {
+            // `submit` may have paid under this name since, and a failed check cannot exclude that.
+            Some(Resolution::DeadlinePassed(_)) if !matches!(&error, RunError::Doubt(doubt) if !doubt.is_used_name) => {
+                convert_end(Err(error), key)
+            }
             // `submit_request` reports these, and sends nothing.
             Some(Resolution::Saved(_) | Resolution::DeadlinePassed(_) | Resolution::Pruned) => {
                 let submission = Submission::new(key, call.clone());

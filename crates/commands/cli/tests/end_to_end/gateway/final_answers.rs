@@ -149,6 +149,47 @@ fn rerun_returns_the_saved_result_after_its_grant_has_changed_or_with_a_leg_of_z
 }
 
 #[test]
+fn rerun_of_a_renewal_under_rules_2_ignores_the_accounts_later_grant() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let _devnet = workspace.start_devnet("--accounts 8 --rules-version 2");
+    let [first, second] = [1, 2].map(|hours| compute_deadline(hours * 3_600_000));
+    let create = format!("grant create --cluster net --account 4 --expires-at {first}");
+    let created = workspace.expect_json(0, &format!("{create} --grantee 1"));
+    let grant = format!("--cluster net --grant-id {}", created["grant_id"].as_str().unwrap());
+    let reruns = [
+        (0, format!("{second} --key renewal"), "applied"),
+        (1, format!("{first} --key shorter"), "grant_exists"),
+        (1, format!("{second} --key late --deadline {}", compute_deadline(-1)), "deadline_passed"),
+    ];
+    let expect_results = || {
+        for (code, flags, status) in &reruns {
+            let result =
+                workspace.expect_json(*code, &format!("grant renew {grant} --expires-at {flags}"));
+            assert_eq!(result["status"], *status);
+        }
+    };
+    expect_results();
+    workspace.expect_json(0, &format!("grant end {grant} --member 1"));
+    workspace.expect_json(0, &format!("{create} --grantee 2 --lock"));
+    expect_results();
+}
+
+#[test]
+fn missed_key_names_the_run_that_submit_has_paid_late() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    workspace.write_file("accounts.csv", ACCOUNTS);
+    workspace.write_file("rows.csv", FILE);
+    let _devnet = workspace.start_devnet("--accounts-file accounts.csv");
+    let (_process, caller) = start_ready_gateway(&workspace, "data", "");
+    let query = format!("repeat=true&deadline={}", compute_deadline(-1));
+    expect_refusal(&caller, "rent", &query, FILE, ["deadline_passed", "new key"]);
+    workspace.expect_json(0, "submit --cluster net --transfers rows.csv --key rent");
+    expect_refusal(&caller, "rent", &query, FILE, ["request_conflict", "has paid 1 rows"]);
+    let transfer = format!("{TRANSFER} --amount 5000 --reference INV-1 --key rent --repeat");
+    workspace.expect_error(2, &transfer, "nothing was paid now");
+}
+
+#[test]
 fn grant_on_a_new_account_is_checked_at_a_confirmed_height() {
     let (_machine, workspace) = (lock_machine(), Workspace::new());
     let devnet = workspace.start_devnet("--accounts 8");
