@@ -20,10 +20,15 @@ pub fn age_history(workspace: &Workspace, segment_count: usize) -> u64 {
         let _devnet = start_devnet_with_snapshots(workspace);
         save_transfers(workspace, 1)
     });
-    let (height, stopped_at) = (heights.max().unwrap(), Instant::now());
-    let window = Duration::from_millis(MAX_EXPIRY_MS + MAX_CLOCK_DRIFT_MS);
-    wait_until("the deduplication window has passed", || stopped_at.elapsed() > window);
+    let height = heights.max().unwrap();
+    wait_for_deduplication_window();
     height
+}
+
+pub fn wait_for_deduplication_window() {
+    let (start, window) =
+        (Instant::now(), Duration::from_millis(MAX_EXPIRY_MS + MAX_CLOCK_DRIFT_MS));
+    wait_until("the deduplication window has passed", || start.elapsed() > window);
 }
 
 /// Archives and prunes the heights below `old_height` on every validator.

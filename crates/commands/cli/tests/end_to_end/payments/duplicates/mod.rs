@@ -20,7 +20,7 @@ use crate::gateway::runs::start_ready_gateway;
 use crate::gateway::{RESTART, start_gateway};
 use crate::harness::{Devnet, Workspace, lock_machine};
 use crate::storage::install_restart_with_options;
-use crate::storage::pruning::{age_history, prune_history};
+use crate::storage::pruning::{prune_history, wait_for_deduplication_window};
 
 pub const FIRST_HOST: &str = "--cluster net --member 0";
 /// Its state is in the workspace, and not in `net`.
@@ -98,7 +98,12 @@ fn table_holds_on_a_pruned_ledger_and_pays_nothing_without_the_own_validator() {
         let (_gateway, caller) = start_ready_gateway(&workspace, "data", "");
         table.pay_all_first(&Host::new(FIRST_HOST, &caller));
     }
-    let old_height = age_history(&workspace, 2);
+    // Each start begins a segment, and a segment is pruned once a later one is old enough.
+    let [.., old_height] = [(); 2].map(|()| {
+        let (_machine, _devnet) = (lock_machine(), workspace.start_devnet(DEVNET));
+        submit_transfer(&workspace, 1, "")
+    });
+    wait_for_deduplication_window();
     let _machine = lock_machine();
     // The key caches are complete, so they refuse no key.
     let start_first_gateway = || {
