@@ -187,6 +187,17 @@ impl Index {
 }
 
 impl View<'_> {
+    /// Only the parts that have an entry for `key`.
+    pub fn select_parts(&self, key: u64) -> Result<Self> {
+        let mut parts = Vec::new();
+        for (share, part) in &self.parts {
+            if !self.search_part(part, key, share.clone(), 1)?.is_empty() {
+                parts.push((share.clone(), part.clone()));
+            }
+        }
+        Ok(Self { index: self.index, parts, shortfall: None })
+    }
+
     /// The first `limit` of `heights` that have an entry for `key`.
     pub fn find_heights(&self, key: u64, heights: Range<u64>, limit: usize) -> Result<Vec<u64>> {
         let mut found = Vec::new();

@@ -5,6 +5,7 @@ use std::ops::{ControlFlow, Range};
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use borsh::BorshSerialize;
+use itertools::{Itertools, iproduct};
 use rangemap::RangeSet;
 use silverbrook_api::{
     MAX_MATCHES_PER_QUERY, PaymentMatch, PaymentMatches, PaymentQuery, PaymentSearch,
@@ -23,7 +24,7 @@ use crate::query::compute_cost;
 use crate::{Result, Storage, StorageError};
 
 /// Of the files of the own index. It changes with the terms that are indexed, so that older files are rebuilt.
-pub(super) const PAYMENT_RUN_EXTENSION: &str = "payments2";
+pub(super) const PAYMENT_RUN_EXTENSION: &str = "payments3";
 /// Bounds the batches without an indexed page that one search decodes, in operations.
 const MAX_SCAN_COST: usize = 8_000_000;
 const MAX_SCANNED_BATCHES: usize = 8192;
@@ -67,14 +68,13 @@ impl Storage {
         let searchable = &covered & &indexed;
         let mut matches = Matches::new(member, &search.queries);
         let mut candidates = BTreeSet::new();
-        for term in matches.terms.keys() {
-            for range in searchable.overlapping(&heights) {
+        // Most members' programs make payments of few kinds, so most terms need no look-up.
+        for (kind, terms) in matches.terms.keys().into_group_map_by(|it| it.get_kind()) {
+            let view = view.select_parts(compute_payment_key(&kind))?;
+            for (term, range) in iproduct!(terms, searchable.overlapping(&heights).collect_vec()) {
                 let range = range.start.max(heights.start)..range.end.min(heights.end);
-                candidates.extend(view.find_last_heights(
-                    term.compute_key(),
-                    range,
-                    MAX_MATCHES_PER_QUERY,
-                )?);
+                let key = term.compute_key();
+                candidates.extend(view.find_last_heights(key, range, MAX_MATCHES_PER_QUERY)?);
             }
         }
         while let Some(&candidate) = candidates.first() {
@@ -155,13 +155,15 @@ impl LiveLog {
         let (mut start, mut page_count, mut flushed) = (gap.start, 0, Ok(()));
         self.log.visit_pages(gap.start, Height(u64::MAX - 1), |segment, page| {
             let heights = start..page.summary.heights.end.min(gap.end);
-            let mut keys = Vec::new();
+            let (mut keys, mut kinds) = (Vec::new(), BTreeSet::new());
             if page.summary.has_links[Frame::Feed as usize] {
                 let links = segment.read_links(page)?;
                 visit_payments(self.log.member, &links, heights.clone(), |term, payment| {
                     keys.push((term.compute_key(), payment.height.0));
+                    kinds.insert(term.get_kind());
                 });
             }
+            keys.extend(kinds.iter().map(|kind| (compute_payment_key(kind), heights.start)));
             (start, page_count) = (heights.end, page_count + 1);
             self.index.insert_keys(heights, keys);
             // An error of the index must not count as damage of the segment.
@@ -181,12 +183,21 @@ impl Term {
     fn compute_key(&self) -> u64 {
         compute_payment_key(&encode(self))
     }
+
+    /// The variant and `has_key`. The index has a key for each kind of term in a page.
+    fn get_kind(&self) -> [u8; 2] {
+        match *self {
+            Self::Reference(.., has_key) => [0, has_key.into()],
+            Self::Amount(.., has_key) => [1, has_key.into()],
+            Self::NormalizedReference(.., has_key) => [2, has_key.into()],
+        }
+    }
 }
 
 impl Matches {
     fn new(member: MemberIndex, queries: &[PaymentQuery]) -> Self {
         let mut terms = HashMap::new();
-        for (query, has_key) in itertools::iproduct!(queries, [false, true]) {
+        for (query, has_key) in iproduct!(queries, [false, true]) {
             let mut add_term = |term, since_ms: u64| {
                 let (earliest_ms, _) = terms.entry(term).or_insert((since_ms, BTreeMap::new()));
                 *earliest_ms = since_ms.min(*earliest_ms);
