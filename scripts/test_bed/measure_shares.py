@@ -70,6 +70,8 @@ def flood_route(options: argparse.Namespace, port: int, path: str, token: str, b
     async def run_callers() -> None:
         callers = [asyncio.create_task(repeat_call()) for _ in range(options.connections)]
         await asyncio.wait(callers, timeout=options.seconds + 2)
+        # It closes all connections at once, without cancelling each task.
+        os._exit(0)
 
     os.sched_setaffinity(0, {options.flood_core})
     asyncio.run(run_callers())
