@@ -54,4 +54,4 @@ This was analysed, and not built.
 **A host that returns from an image** has the same bytes as one that crashed at the time of the image. No test of the host's own state can tell them apart, and in a restart its peers' records are the ones that are lost.
 It needs a counter outside the host.
 
-**Circuit 1** allows only rules version 1, and a restart does not switch the circuit. There a request to a retired account is invalid, and a paused gateway can still pay a key again.
+**Circuit 1** allows only rules version 1, and a restart does not switch the circuit. Retired accounts are denied there too, because the restart itself is in the chain. A paused gateway can still pay a key again.

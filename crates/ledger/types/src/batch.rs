@@ -217,7 +217,13 @@ impl Batch {
             return Err(BatchError::ExtensionBytes(byte_count));
         }
         self.requests.iter().try_for_each(|signed| signed.request.check_form(members))?;
-        members.get_rules()?.check_active(self.fields.get_rules_version())?;
+        // The restart that retires accounts brings the verdicts for them, also on circuit 1.
+        let is_exempt = |field: &BatchField| {
+            matches!(field, BatchField::Grants(_)) && members.has_retired_accounts()
+        };
+        let versions =
+            self.fields.iter().filter(|field| !is_exempt(field)).map(BatchField::get_rules_version);
+        members.get_rules()?.check_active(versions.fold(1, u16::max))?;
         if members.salts_batches()
             && self.get_salt().is_none()
             && self.requests.iter().any(|signed| signed.request.has_row_guard())

@@ -9,9 +9,9 @@ use crate::limits::{
     MAX_ANNOTATION_BYTES, MAX_EXPIRY_MS, MAX_REQUEST_CALLS, MAX_REQUEST_OPERATIONS,
 };
 use crate::{
-    AccountId, Digest, Ed25519Signature, GenesisRoot, KeyDigest, MemberIndex, MemberOperation,
-    MemberRegistry, Operation, RequestExtension, RulesError, SigningDomain, TaggedField,
-    TaggedList, TimelineId, TransferKey, Verified, deserialize_operations,
+    Digest, Ed25519Signature, GenesisRoot, KeyDigest, MemberIndex, MemberOperation, MemberRegistry,
+    Operation, RequestExtension, RulesError, SigningDomain, TaggedField, TaggedList, TimelineId,
+    TransferKey, Verified, deserialize_operations,
 };
 
 /// Set in the encoded member index if an extension follows the operations.
@@ -124,8 +124,6 @@ pub enum RequestError {
     TextReference(usize),
     #[error("operation {0} names its signer as the grantee")]
     OwnGrant(usize),
-    #[error("a restart has retired the number of account {0}; ask the payee for its new account")]
-    RetiredAccount(AccountId),
     #[error("member {0} does not exist")]
     UnknownMember(MemberIndex),
     #[error(
@@ -232,10 +230,6 @@ impl Request {
                 && self.operations.get(index + 1).and_then(Operation::get_debit).is_none()
             {
                 return Err(RequestError::DanglingLink(index));
-            } else if let Some(transfer) = operation.get_debit() {
-                if !rules.applies_restarts && members.is_retired(transfer.to) {
-                    return Err(RequestError::RetiredAccount(transfer.to));
-                }
             } else if let Some(terms) = operation.get_grant_terms() {
                 if terms.grantee == self.key.member {
                     return Err(RequestError::OwnGrant(index));

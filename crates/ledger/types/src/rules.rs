@@ -25,8 +25,7 @@ pub struct Rules {
     pub pipeline_depth: u64,
     /// Whether the row of a new grant proves that its signer owns the account.
     pub proves_grant_owners: bool,
-    /// Whether a restart has [`RestartEffects`](crate::RestartEffects), and a transfer to an account that
-    /// it retires is denied. Otherwise a request with such a transfer is invalid.
+    /// Whether a restart has [`RestartEffects`](crate::RestartEffects) on grants and notices.
     pub applies_restarts: bool,
 }
 

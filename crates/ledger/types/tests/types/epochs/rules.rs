@@ -168,10 +168,14 @@ fn rules_2_needs_circuit_2_and_an_unknown_version_is_named() {
     assert_eq!(chain.check_by_quorum(vec![ACTIVATION]), Err(ChangeError::RulesCircuit(error)));
     assert_eq!(chain.check_by_quorum(vec![ACTIVATION, Action::SwitchCircuit]), Ok(()));
 
-    let actions = vec![Action::SetRulesVersion { version: 3 }];
+    let version = limits::RULES_VERSION + 1;
+    let actions = vec![Action::SetRulesVersion { version }];
     chain.seal_change(chain.approve_change(Authority::Quorum, actions, 0..3));
     let signed = sign_request(&chain.epochs, false);
-    assert_eq!(find_error(&chain.epochs, &signed), Some(RulesError::UnknownVersion(3).into()));
+    assert_eq!(
+        find_error(&chain.epochs, &signed),
+        Some(RulesError::UnknownVersion(version).into())
+    );
 }
 
 #[test]

@@ -99,10 +99,10 @@ fn pay_next_key(caller: &Caller, calls: &mut Vec<KeyedCall>) {
 }
 
 fn switch_rules_and_use_grant(workspace: &Workspace) {
-    let proposal = "change propose --cluster net --output change.json --rules-version 2";
+    let proposal = "change propose --cluster net --output change.json --rules-version 3";
     let needs_circuit = workspace.run_command(proposal).stderr.contains("needs circuit 2");
     let circuit = if needs_circuit { " --switch-circuit" } else { "" };
-    apply_change(workspace, &format!("--rules-version 2{circuit}"));
+    apply_change(workspace, &format!("--rules-version 3{circuit}"));
     let lock = give_grant(workspace, 1, true);
     expect_debit(workspace, 1, None, "account_locked");
     expect_debit(workspace, 1, Some(&lock), "applied");

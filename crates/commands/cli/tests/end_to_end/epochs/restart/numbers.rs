@@ -140,6 +140,25 @@ fn rejected_rows_from_before_a_restart_are_checked_against_later_payments() {
 }
 
 #[test]
+fn transfer_to_a_retired_account_is_rejected_alone_on_circuit_1() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let mut devnet = workspace.start_devnet("--accounts 8 --circuit 1");
+    replace_backup(&workspace);
+    lose_later_heights(&workspace, &devnet);
+    submit_proposal(&workspace, &format!("{} --retire-accounts 2", format_proposal(0)));
+    complete_restart(&workspace, &mut devnet, CONSENT);
+    assert_eq!(
+        workspace.expect_json(0, &format!("open-account {CLUSTER} --member 1"))["account"],
+        10
+    );
+    workspace.write_file("rows.csv", "from,to,amount\n0,8,5\n0,10,6\n");
+    let result =
+        workspace.expect_json(1, &format!("submit {CLUSTER} --transfers rows.csv --allow-partial"));
+    assert_eq!(result["statuses"], json!({ "applied": 1, "retired_account": 1 }));
+    audit_ledger(&workspace, &devnet, 0);
+}
+
+#[test]
 fn restart_activates_the_latest_rules() {
     let (_machine, workspace) = (lock_machine(), Workspace::new());
     let mut devnet = workspace.start_devnet("--accounts 8 --rules-version 1");
