@@ -8,4 +8,4 @@ Found by a model-made tester.
 
 **Fix.** Such calls share a request only within a factor of two of their remaining time. The others of a request are signed again as soon as the local clock passes its expiry, which their keys make safe.
 
-**Test.** `call_is_signed_again_once_another_calls_deadline_has_ended_its_request`.
+**Test.** `near_deadline_does_not_expire_the_request_of_a_later_one`.

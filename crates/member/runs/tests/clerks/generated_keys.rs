@@ -31,19 +31,26 @@ async fn held_command_does_not_pay_a_key_that_a_gateway_has_paid_meanwhile() {
 
 #[tokio::test(start_paused = true)]
 async fn command_on_an_idle_ledger_recognizes_its_own_payment() {
-    let (Host { ledger, index }, call) = (&Host::new(), &create_call(0, 3, 5, "Fee"));
-    ledger.execute_call(create_call(0, 4, 9, "Earlier"));
-    // The command's checked height is then older than the key window, and still the last before the next batch.
-    tokio::time::sleep(Duration::from_millis(2 * KEY_WINDOW_MS)).await;
-    let options = &create_options();
-    let mut checker = CallChecker { ledger, index, call, options, turn: Turn::default() };
-    let mut delays = [3, 8].map(Duration::from_secs).into_iter();
-    let payment = checker.pay_new_key(Duration::from_secs(60), Instant::now() + DAY, |_| {
-        ledger.delay_next_request(delays.next().unwrap());
-    });
-    let end = ledger.run_beside(payment).await.unwrap();
-    ledger.drain_mempool().await;
-    assert!(matches!(end, CallEnd::Saved(_)) && ledger.list_payments().len() == 2, "{end:?}");
+    // The request is ordered just before, with or after the first batch that makes it look stale.
+    for delay_ms in (1_800..3_000).step_by(100) {
+        let (Host { ledger, index }, call) = (&Host::new(), &create_call(0, 3, 5, "Fee"));
+        ledger.execute_call(create_call(0, 4, 9, "Earlier"));
+        // The command's checked height is then older than the key window, and still the last before the next batch.
+        tokio::time::sleep(Duration::from_millis(2 * KEY_WINDOW_MS)).await;
+        ledger.stall_ordering(Duration::from_secs(2));
+        let options = &create_options();
+        let mut checker = CallChecker { ledger, index, call, options, turn: Turn::default() };
+        let mut delays = [delay_ms, 8_000].map(Duration::from_millis).into_iter();
+        let payment = checker.pay_new_key(Duration::from_secs(60), Instant::now() + DAY, |_| {
+            ledger.delay_next_request(delays.next().unwrap());
+        });
+        let end = ledger.run_beside(payment).await.unwrap();
+        ledger.drain_mempool().await;
+        assert!(
+            matches!(end, CallEnd::Saved(_)) && ledger.list_payments().len() == 2,
+            "{delay_ms} ms: {end:?}"
+        );
+    }
 }
 
 fn create_options() -> CallOptions {

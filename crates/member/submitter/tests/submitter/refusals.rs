@@ -61,31 +61,21 @@ async fn refusal_ends_no_call_of_another_owner() {
 }
 
 #[tokio::test]
-async fn call_is_signed_again_once_another_calls_deadline_has_ended_its_request() {
-    let ((ledger, client, signer), directory) =
-        (start_ledger([Halted, Honest, Honest, Honest]).await, tempdir().unwrap());
-    let (client, cache) =
-        (client.pin_validator(ValidatorIndex(0)), KeyCache::open(directory.path()));
-    let submitter = Submitter::start(client.unwrap(), signer, cache.unwrap(), Default::default());
-    let submitter = submitter.unwrap();
+async fn near_deadline_does_not_expire_the_request_of_a_later_one() {
+    let ((ledger, ..), directory) = (start_ledger([Honest; 4]).await, tempdir().unwrap());
+    let submitter = start_submitter(&ledger, directory.path(), false);
     submitter.synchronize_cache(TIMEOUT).await.unwrap();
-    // The calls of one budget share requests, whatever their deadlines.
-    let deadline_ms = silverbrook_client::get_unix_time_ms() + 500;
-    for (key, deadline_ms) in [("early", Some(deadline_ms)), ("late", None)] {
-        let limited =
-            create_submission(key, 1).with_owner(Owner::from_name("desk"), Some(Amount(9)));
-        submitter.submit_call(limited.with_deadline(deadline_ms)).unwrap();
-    }
-    let has_later_expiry = |body: &[u8]| {
+    let now_ms = silverbrook_client::get_unix_time_ms();
+    let calls = [("early", 1_000), ("late", 4_900)].map(|(key, offset_ms)| {
+        pay_call(&submitter, create_submission(key, 1).with_deadline(Some(now_ms + offset_ms)))
+    });
+    join_all(calls).await;
+    let late_key = Some("late".parse::<IdempotencyKey>().unwrap().compute_digest());
+    for (.., body) in &ledger.records.lock().submissions {
         let request = borsh::from_slice::<SignedRequest>(body).unwrap().request;
-        request.get_key_lane().is_some() && request.expiry_ms > deadline_ms
-    };
-    let wait_for_request = async {
-        while !ledger.records.lock().submissions.iter().any(|(.., body)| has_later_expiry(body)) {
-            tokio::time::sleep(Duration::from_millis(10)).await;
-        }
-    };
-    tokio::time::timeout(TIMEOUT / 2, wait_for_request).await.expect("the late call waits");
+        let has_late_call = request.iterate_calls().any(|(_, call)| call.key == late_key);
+        assert!(!has_late_call || request.expiry_ms >= now_ms + 4_900);
+    }
 }
 
 /// The held request stands for one under limits that this host never read.

@@ -11,7 +11,7 @@ use silverbrook_types::{
 };
 
 use super::apply_change;
-use crate::harness::{Devnet, Workspace, lock_machine};
+use crate::harness::{Devnet, Workspace, lock_machine, wait_until};
 
 /// The batchers of `members` share a client that knows only genesis.
 pub fn create_batchers<const N: usize>(
@@ -42,7 +42,8 @@ fn expect_outcome(result: Result<Completion, ClientError>) -> Outcome {
 #[test]
 fn new_client_follows_a_change_of_rules_and_outlives_another_members_key() {
     let (_machine, workspace) = (lock_machine(), Workspace::new());
-    let devnet = workspace.start_devnet("--accounts 8 --rules-version 1");
+    let devnet =
+        workspace.start_devnet("--accounts 8 --rules-version 1 --set access.trust_loopback=false");
     let runtime = tokio::runtime::Runtime::new().unwrap();
     let _runtime_guard = runtime.enter();
     let config = BatcherConfig { timeout: Duration::from_secs(60), ..BatcherConfig::default() };
@@ -67,6 +68,12 @@ fn new_client_follows_a_change_of_rules_and_outlives_another_members_key() {
     }
 
     workspace.expect_json(0, "revoke-key --cluster net --member 1");
+    // A validator accepts the revoked key's token until it has the seal.
+    for index in 0..4 {
+        let status = format!("status --url {}", devnet.get_field(index, "api_url"));
+        let has_seal = || workspace.run_command(&status).stdout.contains("\"epoch\":2");
+        wait_until("the validator has epoch 2", has_seal);
+    }
     let transfer = Transfer { to: AccountId(7), amount: Amount(1), ..Transfer::default() };
     let result = runtime.block_on(batcher.submit_operations(vec![Operation::Transfer(transfer)]));
     assert_eq!(expect_outcome(result), Outcome::Applied);
