@@ -20,7 +20,7 @@ deleted the last intact copy, or exited with 0 on an incomplete one. All had one
 | When an archivist withdraws its claim | At any failure except a gap in its own `data_dir` | At any failure. That was tried: an archivist with intact archives and one lost segment stopped all pruning, and `validator_prunes_nothing_while_its_own_log_has_a_gap` failed |
 | What `refill` does with archives above the history | It writes their pages | Exiting with 1 would fail for every stopped validator. Ignoring them is the false success of a validator that was offline while its peers pruned |
 | An own log whose heights no archive has | `history refill --accept-history-loss` records them, and backups copy that record | Without it, every backup of that validator fails for ever, which hides new faults |
-| A format version | None. Release 0.5 ignores `outputs/` and a backup's `own-member`, and a backup without that file needs any one member's complete log | |
+| The format version | 6, for the operations and seals of rules version 3. A backup of format 5 does not name its member, so it needs any one member's complete log | |
 
 ## The cost of rereading
 
@@ -37,7 +37,7 @@ which takes 31 hours for 22 TB at 200 MB/s, and those checks expire together aga
 
 ## Seeded tests
 
-`tests/random_faults.rs` has 60 seeds that damage, truncate or delete one or two files of a pruned validator, its backup and its archives,
+`tests/random_faults.rs` has a seed for each file of a pruned validator, its backup and its archives, which corrupts, truncates or deletes it, and in half of the seeds a random second one,
 and 80 cases in which one or two consecutive reads or writes of a command fail. After each command, every height that was readable must still be,
 a successful `create` must verify, a verified backup must restore, and a restored one must start alone with its member's whole feed.
 They call the commands' functions, and start no process.

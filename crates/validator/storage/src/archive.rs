@@ -18,6 +18,7 @@ use crate::disk::Directory;
 use crate::error::{IoContext, tolerate_loss};
 use crate::frame::{FILE_HEADER_BYTES, FrameReader, FrameWriter, has_magic};
 use crate::history::{History, get_last_height};
+use crate::outputs::check_first_use;
 use crate::{Result, StorageError, decode_certified_batch};
 
 /// The number of batches that are verified in parallel.
@@ -84,6 +85,8 @@ pub fn export_archive(
     progress: Progress,
 ) -> Result<ArchiveSummary> {
     let history = History::open_read_only(&Directory::new(data_directory, epochs.genesis_root()))?;
+    // The path of a directory on an absent volume must not become that of a file.
+    check_first_use(&history.root, archive)?;
     let first_height = first_height.unwrap_or(history.find_first_unpruned());
     let held_height = get_last_height(&history.list_held());
     let last_height = last_height.unwrap_or(held_height);

@@ -20,7 +20,7 @@ pub(crate) const FILE_HEADER_BYTES: u64 = 58;
 pub(crate) const FRAME_HEADER_BYTES: u64 = 12;
 const MAGIC: [u8; 8] = *b"SILVERBK";
 /// The version of new files. Version 2 adds encodings that release 1 would take for damage.
-pub(crate) const FILE_VERSION: u16 = 5;
+pub(crate) const FILE_VERSION: u16 = 6;
 /// A large file is synced in steps, so that its writeback cannot hold up the voting log for long.
 const MAX_UNSYNCED_BYTES: u64 = 4 << 20;
 /// A longer read is compared with the file's length before its buffer is allocated.

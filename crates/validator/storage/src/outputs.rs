@@ -11,7 +11,7 @@ use crate::frame::write_value;
 use crate::{Result, StorageError};
 
 /// Has one file for each path, so that concurrent commands need no lock. Only the names are read.
-const OUTPUTS_NAME: &str = "outputs";
+pub(crate) const OUTPUTS_NAME: &str = "outputs";
 
 /// Makes the next backup or export to `output` a first use.
 pub fn forget_output(
@@ -23,13 +23,20 @@ pub fn forget_output(
     list_spellings(output)?.iter().try_for_each(|path| records.remove(&format_name(path)))
 }
 
+/// Omits the temporary files of a running command.
+pub(crate) fn list_output_files(directory: &Directory) -> Result<Vec<String>> {
+    let mut names = directory.list()?;
+    names.retain(|name| name.parse::<Digest>().is_ok());
+    Ok(names)
+}
+
 /// Whether the data directory `root` has used `output`.
 pub(crate) fn is_recorded(root: &Directory, output: &Path) -> Result<bool> {
     let names = root.get_child(OUTPUTS_NAME).list()?;
     Ok(list_spellings(output)?.iter().any(|path| names.contains(&format_name(path))))
 }
 
-/// Call it if `output` is absent or empty. Fails if the data directory `root` has used it.
+/// Call it unless `output` is a directory with contents. Fails if the data directory `root` has used it.
 pub(crate) fn check_first_use(root: &Directory, output: &Path) -> Result<()> {
     match is_recorded(root, output)? {
         true => Err(StorageError::AbsentOutput { path: output.to_owned() }),

@@ -16,6 +16,7 @@ use crate::disk::Directory;
 use crate::error::tolerate_loss;
 use crate::frame::{read_value, write_value};
 use crate::history::History;
+use crate::outputs::check_first_use;
 use crate::own_log::prepare_pruning;
 use crate::retention::RETENTION_NAME;
 use crate::snapshot::{SNAPSHOTS_NAME, Snapshots};
@@ -115,8 +116,9 @@ pub fn prune_history(
     let archives = match copies {
         Copies::Local(path) | Copies::Mirrored(path) => {
             let directory = Directory::new(path, epochs.genesis_root());
-            if !path.is_file() {
-                check_not_absent(&root, &directory)?;
+            match path.is_file() {
+                true => check_first_use(&root, path)?,
+                false => check_not_absent(&root, &directory)?,
             }
             let mut archives = ArchiveSet::list(path, epochs)?;
             if let Some((_, error)) = archives.defects.pop() {

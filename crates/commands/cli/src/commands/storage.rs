@@ -147,6 +147,7 @@ impl HistoryArguments {
             Self::Export { validator, output, from_height, to_height, update } => {
                 let (NodeConfig { data_dir, storage: settings, .. }, epochs) = validator.load()?;
                 let heights = (from_height, to_height);
+                update.forget_output(&data_dir, &epochs, &output)?;
                 if !output.is_dir() && !output.to_string_lossy().ends_with('/') {
                     return run_operation(|progress| {
                         storage::export_archive(&data_dir, &epochs, heights, &output, progress)
@@ -160,7 +161,6 @@ impl HistoryArguments {
                     if settings.archive_dir.is_some_and(|path| is_same_path(&path, &output)) {
                         storage::adopt_archive_directory(&output, epochs.genesis_root())?;
                     }
-                    update.forget_output(&data_dir, &epochs, &output)?;
                     let exported = storage::extend_archives(&data_dir, &epochs, &output, progress);
                     if let Ok(_)
                     | Err(StorageError::LostArchive { .. } | StorageError::Missing { .. }) =

@@ -9,6 +9,7 @@ use rayon::prelude::*;
 use silverbrook_state::{LazyState, State};
 use silverbrook_types::{Epoch, EpochHistory, Height, LedgerId};
 
+use super::manifest::Manifest;
 use super::{BACKUP_NAME, BackupSummary, HEIGHTS_NAME, read_recorded_heights};
 use crate::archive::{VERIFICATION_GROUP_SIZE, report_progress};
 use crate::blobs::{AGGREGATE_NAME, EVIDENCE_NAME, list_evidence_files, read_aggregate_height};
@@ -117,7 +118,7 @@ impl Inspection {
                 None => Ok(()),
             })?;
         }
-        let own_log = OwnLogCopy::read(root, root, &|_| false)?;
+        let own_log = Manifest::read(root)?.unwrap_or_default().read_own_log(root, root)?;
         let mut inspection = Self::new(history, held, own_log)?;
         let snapshots = &inspection.snapshots;
         for height in snapshots.list()? {

@@ -18,7 +18,8 @@ use crate::epochs::{ADDRESSES_NAME, EPOCHS_NAME};
 use crate::error::{IoContext, tolerate_loss};
 use crate::frame::{is_value_intact, read_value, write_value};
 use crate::history::HISTORY_NAME;
-use crate::own_log::{LOST_HEIGHTS_NAME, MEMBER_NAME, OWN_LOG_NAME};
+use crate::outputs::OUTPUTS_NAME;
+use crate::own_log::{LOST_HEIGHTS_NAME, MEMBER_NAME, OWN_LOG_NAME, OwnLogCopy};
 use crate::quotas::QUOTAS_NAME;
 use crate::retention::{PRUNED_GAPS_NAME, RETENTION_NAME};
 use crate::snapshot::{DAMAGED_SUFFIX, SNAPSHOTS_NAME};
@@ -29,7 +30,7 @@ const MANIFEST_NAME: &str = "manifest";
 const PENDING_UPDATE_NAME: &str = "update.pending";
 
 /// The files and subdirectories that a manifest covers.
-const CONTENTS: [(&str, Lifetime); 15] = [
+const CONTENTS: [(&str, Lifetime); 16] = [
     (MARKER_NAME, Lifetime::Rewritten),
     (HEIGHTS_NAME, Lifetime::Rewritten),
     (RETENTION_NAME, Lifetime::Rewritten),
@@ -41,6 +42,7 @@ const CONTENTS: [(&str, Lifetime); 15] = [
     (OWN_LOG_NAME, Lifetime::Removable),
     (ADDRESSES_NAME, Lifetime::Removable),
     (AGGREGATE_NAME, Lifetime::Removable),
+    (OUTPUTS_NAME, Lifetime::Removable),
     (PROOFS_NAME, Lifetime::Removable),
     (SNAPSHOTS_NAME, Lifetime::Removable),
     (EVIDENCE_NAME, Lifetime::Permanent),
@@ -73,6 +75,16 @@ impl Manifest {
     /// Splits off the files of `backup` that are in `checked`.
     pub fn take_checked(&mut self, backup: &Directory, checked: &CheckedFiles) -> Self {
         Self(self.0.extract_if(.., |path, _| checked.contains(&backup.path.join(path))).collect())
+    }
+
+    /// Reads the own log of `root`, which is `backup` or restored from it. The manifest shows its member
+    /// also if the backup does not name one, and has lost all segments.
+    pub fn read_own_log(&self, root: &Directory, backup: &Directory) -> Result<OwnLogCopy> {
+        let mut own_log = OwnLogCopy::read(root, backup, &|_| false)?;
+        let names =
+            self.0.keys().filter_map(|path| path.strip_prefix(OWN_LOG_NAME)?.strip_prefix('/'));
+        own_log.add_listed_members(names);
+        Ok(own_log)
     }
 
     /// Lists each of the quota files `names` that `backup` lacks, with a digest that no file has.

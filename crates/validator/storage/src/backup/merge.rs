@@ -23,6 +23,7 @@ use crate::error::{IoContext, tolerate_loss};
 use crate::frame::{is_value_intact, write_value};
 use crate::height_log::HeightLog;
 use crate::history::{HISTORY_NAME, History, get_last_height};
+use crate::outputs::{OUTPUTS_NAME, list_output_files};
 use crate::own_log::{LOST_HEIGHTS_NAME, merge_own_log};
 use crate::quotas::{QUOTAS_NAME, list_quota_files};
 use crate::recovery::recover_history;
@@ -46,7 +47,7 @@ pub(super) fn merge_state(
     open_history: fn(&Directory) -> Result<History>,
     is_checked: &dyn Fn(&Path) -> bool,
 ) -> Result<MergeResult> {
-    for name in [".", SNAPSHOTS_NAME, EVIDENCE_NAME, QUOTAS_NAME] {
+    for name in [".", SNAPSHOTS_NAME, EVIDENCE_NAME, QUOTAS_NAME, OUTPUTS_NAME] {
         target.get_child(name).prepare()?;
     }
     if !is_value_intact(target, MARKER_NAME)? {
@@ -55,6 +56,7 @@ pub(super) fn merge_state(
     // A validator writes the quotas of a seal before a later snapshot.
     let mut copied_bytes = merge_snapshots(source, target)?
         + merge_files(source, target, EVIDENCE_NAME, list_evidence_files)?
+        + merge_files(source, target, OUTPUTS_NAME, list_output_files)?
         + merge_files(source, target, QUOTAS_NAME, list_quota_files)?;
     if is_value_intact(source, ADDRESSES_NAME)? {
         copied_bytes += copy_file(source, target, ADDRESSES_NAME)?;

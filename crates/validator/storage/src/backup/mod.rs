@@ -181,10 +181,10 @@ pub fn restore_backup(
     let merged = merge_state(&source, &target, epochs, open_usable_history, &|_| false)?;
     defer_pruning(&target)?;
     // The copy gets no member, because another member's validator may start in it.
-    let own_log = OwnLogCopy::read(&target, &source, &|_| false)?;
+    let manifest = Manifest::read(&source)?.unwrap_or_default();
+    let own_log = manifest.read_own_log(&target, &source)?;
     let inspection =
         Inspection::new(merged.target, list_expected_heights(&merged.source)?, own_log)?;
-    let manifest = Manifest::read(&source)?.unwrap_or_default();
     let lost_files = manifest.compare_permanent_files(&source, &target);
     let result = inspection.check_restored(epochs, lost_files);
     target.remove(PENDING_RESTORE_NAME)?;

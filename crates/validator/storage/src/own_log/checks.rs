@@ -30,6 +30,7 @@ impl Storage {
         let Some(live) = self.store.own_log.get() else { return Ok(()) };
         write_member(&self.store.root, live.log.member)?;
         live.log.reload_segments(&self.store.history)?;
-        live.log.salvage_quarantined()
+        live.log.salvage_quarantined()?;
+        live.log.update_lost_heights(&self.store.root)
     }
 }

@@ -68,6 +68,13 @@ impl OwnLogCopy {
         Ok(Self { directory, member, covered, damaged })
     }
 
+    /// Counts the members of the segments `names` among those whose log the copy may have to hold.
+    pub fn add_listed_members<'a>(&mut self, names: impl Iterator<Item = &'a str>) {
+        for name in names.filter_map(SegmentName::parse) {
+            self.covered.entry(name.member).or_default();
+        }
+    }
+
     /// Copies the intact pages of each damaged segment, and quarantines those that hold no height which
     /// the copy still needs.
     pub fn repair_segments(&mut self, history: &History, epochs: &EpochHistory) -> Result<()> {

@@ -56,6 +56,7 @@ pub fn refill_own_log(
     log.verify_segments(1..end, |_| report_progress(progress, Height(0)))?;
     let missing_count = count_heights(log.list_gaps(heights.clone()));
     log.fill_gaps(&history, Some(&archived), heights.clone(), progress)?;
+    log.update_lost_heights(&root)?;
     if let Err(error) = log.check_covered(&history, heights) {
         return Err(archived.into_first_defect().unwrap_or(error));
     }
@@ -169,6 +170,18 @@ pub(crate) fn prepare_pruning(
 impl OwnLog {
     fn list_gaps(&self, heights: Range<u64>) -> Vec<Range<u64>> {
         self.list_covered().gaps(&heights).collect()
+    }
+
+    /// Ends the accepted loss of the heights that have a durable page again. An empty list stays, so that
+    /// it replaces that of a backup.
+    pub(super) fn update_lost_heights(&self, root: &Directory) -> Result<()> {
+        let (stored, durable) =
+            (read_lost_heights(root, self.member)?, self.table.read().durable.clone());
+        let lost = Vec::from_iter(stored.iter().flat_map(|heights| durable.gaps(heights)));
+        match lost.iter().eq(stored.iter()) {
+            true => Ok(()),
+            false => write_value(root, LOST_HEIGHTS_NAME, &(self.member, lost)).map(drop),
+        }
     }
 
     pub(super) fn check_covered(&self, history: &History, heights: Range<u64>) -> Result<()> {

@@ -18,8 +18,10 @@ use crate::frame::write_value;
 use crate::quotas::QUOTAS_NAME;
 use crate::*;
 
-/// Rereads the whole backup.
+/// Rereads the whole backup. The paths of earlier backups would add operations to each later one, and a
+/// loop that fails every operation in turn would not end.
 pub fn create_backup(data: &Path, epochs: &EpochHistory, backup: &Path) -> Result<BackupSummary> {
+    fs::remove_dir_all(data.join(outputs::OUTPUTS_NAME)).ok();
     crate::create_backup(data, epochs, backup, Duration::ZERO)
 }
 

@@ -130,6 +130,13 @@ fn backup_of_a_validator_whose_own_log_is_deleted_fails() {
     verify_backup(backup.path(), &ledger.epochs, IGNORE_PROGRESS).unwrap();
     restore_backup(backup.path(), &ledger.epochs, TempDir::new().unwrap().path()).unwrap();
     assert!(source.storage.find_feed_start(MEMBER).is_some());
+
+    // A refill ends the acceptance.
+    let (data, archives) = (source.directory.path(), source.archives.path());
+    refill_own_log(data, &ledger.epochs, archives, IGNORE_PROGRESS).unwrap();
+    update_backup(&ledger, &source, backup.path()).unwrap();
+    fs::remove_dir_all(backup.path().join(OWN_LOG_NAME)).unwrap();
+    restore_defective(&ledger, backup.path(), expected);
 }
 
 #[test]
@@ -149,7 +156,7 @@ fn used_output_that_is_absent_or_empty_stops_every_command_until_it_is_forgotten
     let [backup, archives] = ["data", "archives/"].map(|name| volume.join(name));
     let run_commands = || {
         [
-            update_backup(&ledger, &source, &backup).err(),
+            create_backup(data, epochs, &backup, Duration::ZERO).err(),
             extend_archives(data, epochs, &archives, IGNORE_PROGRESS).err(),
             prune_history(
                 data,
@@ -310,4 +317,34 @@ fn first_export_to_archives_without_a_manifest_names_a_gap_between_them() {
     assert!(message.contains("heights 21 to 40 are gone"), "{message}");
     fs::remove_file(earlier.path().join(".heights")).unwrap();
     assert_eq!(export().unwrap().pruned_heights, 20);
+}
+
+#[test]
+fn absent_directory_becomes_no_archive_file_also_after_a_restore() {
+    let ledger = Ledger::generate(60, 1);
+    let (source, epochs) = (Validator::new(&ledger, 1..61, 55), &ledger.epochs);
+    let [backup, restored] = [(); 2].map(|()| TempDir::new().unwrap());
+    let archives = source.archives.path().join("archives");
+    extend_archives(source.directory.path(), epochs, &archives, IGNORE_PROGRESS).unwrap();
+    create_backup(source.directory.path(), epochs, backup.path(), Duration::ZERO).unwrap();
+    restore_backup(backup.path(), epochs, restored.path()).unwrap();
+    fs::remove_dir_all(&archives).unwrap();
+    for data in [source.directory.path(), restored.path()] {
+        for error in [
+            export_archive(data, epochs, (None, None), &archives, IGNORE_PROGRESS).err(),
+            extend_archives(data, epochs, &archives, IGNORE_PROGRESS).err(),
+        ] {
+            assert!(matches!(error, Some(StorageError::AbsentOutput { .. })), "{error:?}");
+        }
+    }
+}
+
+#[test]
+fn backup_that_names_no_member_fails_without_its_listed_own_log() {
+    let ledger = Ledger::generate(60, 3);
+    let (source, backup) = (create_pruned_validator(&ledger, 61), TempDir::new().unwrap());
+    update_backup(&ledger, &source, backup.path()).unwrap();
+    fs::remove_file(backup.path().join("own-member")).unwrap();
+    fs::remove_dir_all(backup.path().join(OWN_LOG_NAME)).unwrap();
+    restore_defective(&ledger, backup.path(), "own log lacks the pruned heights 1 to");
 }

@@ -144,13 +144,14 @@ fn check_restored(ledger: &Ledger, data: &Path) {
 fn no_command_loses_a_height_or_accepts_an_incomplete_backup_after_damage_to_two_files() {
     let ledger = Ledger::generate(LAST_HEIGHT, 2);
     let (intact, mut success_counts) = (Stores::new(&ledger), [0; 4]);
-    for seed in 0..60 {
-        let (stores, mut rng) = (intact.copy_stores(), StdRng::seed_from_u64(seed));
+    // Each file is the first damaged one of a seed.
+    let file_count: usize = intact.list_paths().map(|root| list_files(root).len()).iter().sum();
+    for seed in 0..file_count {
+        let (stores, mut rng) = (intact.copy_stores(), StdRng::seed_from_u64(seed as u64));
         let list_store =
             |root: &Path| list_files(root).iter().map(|it| root.join(it)).collect_vec();
-        let files = stores.list_paths().map(list_store);
-        for _ in 0..rng.random_range(1..=2) {
-            let path = files.choose(&mut rng).unwrap().choose(&mut rng).unwrap();
+        let files = stores.list_paths().map(list_store).concat();
+        for path in [&files[seed], files.choose(&mut rng).unwrap()].into_iter().take(1 + seed % 2) {
             let Ok(mut bytes) = fs::read(path) else { continue };
             let (offset, kind) = (rng.random_range(0..bytes.len().max(1)), rng.random_range(0..3));
             println!("seed {seed}: fault {kind} at byte {offset} of {path:?}");
@@ -165,7 +166,10 @@ fn no_command_loses_a_height_or_accepts_an_incomplete_backup_after_damage_to_two
             *count += usize::from(stores.check_command(&ledger, command, 0..0).0);
         }
     }
-    assert!(success_counts.iter().all(|count| (1..60).contains(count)), "{success_counts:?}");
+    assert!(
+        success_counts.iter().all(|count| (1..file_count).contains(count)),
+        "{success_counts:?}"
+    );
 }
 
 #[test]

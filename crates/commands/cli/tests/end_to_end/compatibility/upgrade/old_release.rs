@@ -67,7 +67,7 @@ fn ledgers_of_an_earlier_release_survive_kills_and_upgrades_in_random_order() {
                     let mut rollback =
                         start_old_release(&run.workspace, &format_node_command(index));
                     rollback.wait_for_exit();
-                    assert!(rollback.read_log().contains("has format version 5"));
+                    assert!(rollback.read_log().contains("has format version 6"));
                 }
                 run.validators[index] = start_validator(&run.workspace, index);
             }
