@@ -34,3 +34,20 @@ Two answers have other evidence. The library's `Expired` needs a quorum's signed
 - A raised limit does not help the same call under the same key for 10 minutes.
 - A profile with fewer URLs than a quorum saves a placeholder for each confirmation.
 - For 10 minutes after a refusal or a start, each call costs one more look-up in the key cache.
+
+One devnet of 4 validators per build, with a batch interval of 20 ms, on 4 cores of a machine with a load average of about 75. Medians of 11 gateway calls in ms, three alternating runs.
+0.5.0 is a release build and this design a development build, so the difference in payments may be the build's or noise. It was not separated.
+
+| | 0.5.0 | This design |
+| --- | --- | --- |
+| Payment | 34, 48, 39 | 57, 49, 55 |
+| 403 | 49, 32, 47 | 59, 45, 42 |
+| 409 for an overdue call on an idle ledger | 147, 152, 163 | 188, 178, 191 |
+| 404 | 5, 5, 5 | 5, 5, 5 |
+
+## Limits
+
+- `Resolution::Expired`, `CallEnd::Expired` and `Completion::Expired` carry no `UnpaidProof`. They speak of one attempt, and come from a finalized timestamp, a conflict in the lane, or signed statements of absence.
+- Only `from_confirmation` and `from_expiry` check their evidence. That the lane was read without a gap is each caller's duty.
+- A look-up and a 403 answer for a key, and do not search the runs of `submit` for that name.
+- A poll trusts each validator's ordered height. By reading, a faulty leader could lower that by reverting a batch. No test has shown it.
