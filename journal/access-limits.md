@@ -1,6 +1,6 @@
 # Limits of access control and audits that stay
 
-The bug round examined these by reading. None was reproduced again, except the first, and none is fixed.
+The bug round examined these by reading. None was reproduced again, except the first and the last, and none is fixed.
 
 | Limit | Why it stays |
 | --- | --- |
@@ -10,6 +10,6 @@ The bug round examined these by reading. None was reproduced again, except the f
 | With under 10 members, the last contributor can choose the first leaders | Requiring commitments breaks every small launch script, for at most two faulty leaders, whom the timers replace |
 | No voting rule enforces a batch's salt | The only party that could omit it is the leader, who can publish the batch itself. A longer salt needs a new circuit |
 | A mirror does not detect a key that is paid again long after its first use | It would have to keep every key of every member, without a bound. That repeat needs a dishonest quorum, and `history verify` without `--key-retention-days` finds it in the mirror's archives |
-| A disk quota hides that the call log is almost full | `fstatvfs` does not show user quotas, and a limit on each token's rate would refuse busy callers on an empty disk |
+| A disk quota hides that the call log is almost full. `token_that_fills_the_quota_of_the_call_log_leaves_space_for_another` shows it | `fstatvfs` does not show user quotas, and a limit on each token's rate would refuse busy callers on an empty disk |
 
 Two leads needed no change. `/v1/sync` answers before a validator is ready, but its caller verifies every batch. A submission registers a waiter before its signature is checked, but holds one of `max_unverified_requests` meanwhile.

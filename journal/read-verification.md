@@ -28,4 +28,4 @@ A statement, the past balance of one account, and the completeness of a search r
 - **Always ask f + 1.** With 400 validators, each page would be computed 267 times, and after pruning only the own validator has the answer to a search.
 - **Derive them from the proved feed.** That shows every omission, but reads the member's whole feed for the period instead of an index, and a statement also needs a proved balance at one end, which for a past height is the table of all accounts.
 
-A caller that needs the proof can have it today: `feed --account` and `--reference-prefix` filter the proved feed, and `balance --proof` checks a past balance against the state root.
+`own_validator_changes_no_statement_past_balance_or_search` is marked as a known failure. A caller that needs the proof can have it today: `feed --account` and `--reference-prefix` filter the proved feed, and `balance --proof` checks a past balance against the state root.

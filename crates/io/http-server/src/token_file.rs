@@ -8,7 +8,7 @@ use parking_lot::RwLock;
 use silverbrook_key_file::KeyKind;
 
 pub struct TokenLoader<T> {
-    /// `None` for a pipe, which can be read only once.
+    /// `None` for a pipe, or an inherited descriptor of a file without a name. Neither can be replaced.
     path: Option<PathBuf>,
     convert: fn(&str) -> T,
     /// The token and its converted form. `None` while the file is invalid.
@@ -20,7 +20,14 @@ impl<T: Clone> TokenLoader<T> {
     pub fn new(path: PathBuf, convert: fn(&str) -> T) -> io::Result<Self> {
         let token = read_token(&path)?;
         let current = RwLock::new(Some((token.clone(), convert(&token))));
-        Ok(Self { path: Some(path).filter(|path| path.is_file()), convert, current })
+        let is_descriptor =
+            ["/dev/fd", "/dev/stdin", "/proc"].iter().any(|it| path.starts_with(it));
+        let is_replaceable = match check_not_deleted(&path) {
+            Ok(()) => path.is_file(),
+            Err(_) if is_descriptor => false,
+            Err(error) => return Err(error),
+        };
+        Ok(Self { path: is_replaceable.then_some(path), convert, current })
     }
 
     /// `None` while the file is missing or invalid, since the edit may have been a revocation.
@@ -58,4 +65,23 @@ pub fn check_not_deleted(path: &Path) -> io::Result<()> {
 
 fn read_token(path: &Path) -> io::Result<String> {
     KeyKind::GatewayToken.read_file(path).map(hex::encode).map_err(io::Error::other)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::Write;
+    use std::os::fd::AsRawFd;
+
+    use super::*;
+
+    #[test]
+    fn descriptor_of_a_deleted_file_keeps_its_token() {
+        let (mut file, token) =
+            (tempfile::NamedTempFile::new().unwrap().into_file(), "ab".repeat(32));
+        file.write_all(token.as_bytes()).unwrap();
+        let path = format!("/dev/fd/{}", file.as_raw_fd());
+        let loader = TokenLoader::new(path.into(), str::to_owned).unwrap();
+        loader.reload_file();
+        assert_eq!(loader.get_token(), Some(token));
+    }
 }

@@ -8,8 +8,11 @@ use serde_json::{Value, json};
 use super::access::create_workspace;
 use super::refusals::start_with_token;
 use super::tokens::add_token;
-use super::{CREATE, Caller, RUNTIME, create_body, send_call, send_once, start_gateway};
-use crate::harness::wait_until;
+use super::{
+    COMMAND, CREATE, Caller, RUNTIME, connect_caller, create_body, send_call, send_once,
+    start_gateway,
+};
+use crate::harness::{BINARY, wait_until};
 
 const DRY_RUN: &str = "/v1/transfers/dry-run";
 
@@ -127,4 +130,28 @@ fn blocked_call_log_stops_only_submissions() {
     assert_eq!(caller.get_json("/v1/token")["all_members"], true);
     process.send_signal(rustix::process::Signal::TERM);
     assert_eq!(process.wait_for_exit(), Some(0));
+}
+
+/// A limit on the file's size stands for a quota, since `fstatvfs` shows neither.
+#[test]
+#[ignore = "known failure: one token fills a call log that has a quota, which stops the others"]
+fn token_that_fills_the_quota_of_the_call_log_leaves_space_for_another() {
+    const LIMIT_KIB: u64 = 1 << 20;
+    let workspace = create_workspace();
+    let tokens = ["busy", "other"].map(|name| add_token(&workspace, name));
+    let log = std::fs::File::create(workspace.get_path("tokens.toml.log")).unwrap();
+    log.set_len((LIMIT_KIB - 64) << 10).unwrap();
+    let script = format!(
+        "trap '' XFSZ; ulimit -f {LIMIT_KIB}; exec {} {COMMAND} {CREATE} --tokens tokens.toml",
+        *BINARY
+    );
+    let process = workspace.start_process(["bash", "-c", &script].into_iter());
+    let owner = connect_caller(&workspace, &process);
+    let [busy, other] = tokens.map(|token| Caller { token, ..owner.clone() });
+    let is_refused = |caller: &Caller| {
+        let response = caller.post_once("/v1/transfers?wait_ms=0", "key", create_body(0, 1, 1));
+        response["detail"].as_str().unwrap().contains("call log")
+    };
+    wait_until("the busy token is refused", || is_refused(&busy));
+    assert!(!is_refused(&other), "the call log refuses the other token");
 }

@@ -175,6 +175,29 @@ fn own_validator_omits_a_match_of_a_search_but_alters_none() {
 }
 
 #[test]
+#[ignore = "known failure: the own validator alters a past balance, and omits a match of a search"]
+fn own_validator_changes_no_statement_past_balance_or_search() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let devnet = workspace.start_devnet("--accounts 8");
+    let height = pay_reference(&workspace);
+    let (validator, profile) = LyingValidator::start(&workspace, &devnet, 0);
+    let reads = [
+        format!("statement --account 0 --to-height {height}"),
+        format!("balance --account 0 --at-height {height}"),
+        "feed --reference 7".to_owned(),
+    ];
+    let run_read =
+        |read: &String| workspace.run_command(&format!("{read} {profile} --timeout 120"));
+    let expected = reads.each_ref().map(|read| run_read(read).stdout);
+    *validator.lie.lock() = Lie::OnlyJson;
+    let wrong_reads = reads.iter().zip(expected).filter(|(read, expected)| {
+        let output = run_read(read);
+        output.code == 0 && output.stdout != *expected
+    });
+    assert_eq!(Vec::from_iter(wrong_reads.map(|(read, _)| read)), [""; 0]);
+}
+
+#[test]
 fn statement_is_read_from_two_validators_that_end_its_pages_differently() {
     let (_machine, workspace) = (lock_machine(), Workspace::new());
     let devnet = workspace.start_devnet("--accounts 8");
