@@ -133,3 +133,15 @@ async fn skip_paid_is_not_advised_if_a_paid_row_has_another_strict_id() {
         assert_eq!(refusal.contains("--skip-paid"), is_advised, "{refusal}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+#[ignore = "known failure: heights without a timeline count as preceding every restart"]
+async fn rejected_rows_of_an_earlier_release_are_paid_on_a_ledger_that_was_once_restarted() {
+    let host = Host::new();
+    host.ledger.restart_at(host.ledger.get_height());
+    let text = format_file("0,4,1,Fee\n0,99,5,INV-18");
+    let (_, rejected) = host.submit_file("a --allow-partial", &text).await.unwrap();
+    // That release wrote no timeline after the last height.
+    let corrected = rejected.rsplit_once('.').unwrap().0.replace("0,99,5", "0,3,5") + "\n";
+    assert_eq!(host.submit_file("", &corrected).await.unwrap().0, 1);
+}

@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use silverbrook_runs::{Index, Ledger, LedgerTime};
-use silverbrook_types::{Height, encode};
+use silverbrook_submitter::IdempotencyKey;
+use silverbrook_types::{Call, Height, encode};
 use tokio::time::sleep;
 
 use crate::host::{Host, create_call, format_file};
@@ -120,4 +121,34 @@ async fn upgraded_index_refuses_a_name_that_may_be_the_key_of_a_pruned_call() {
     ledger.restore_history();
     host.expect_rows("rent --repeat", "0,3,5,Rent", Err("this name is the key of")).await;
     host.expect_rows("new --repeat", "0,3,5,Rent", Ok(1)).await;
+}
+
+#[tokio::test(start_paused = true)]
+#[ignore = "known failure: the own validator's search has no proof, so an omitted payment is paid again"]
+async fn payment_of_a_program_that_the_own_validator_omits_is_not_paid_again() {
+    let host = Host::new();
+    host.pay_with_key(3, 5, "INV-1");
+    host.ledger.omit_matches();
+    host.expect_rows("a", "0,3,5,INV-1", Err("resemble")).await;
+}
+
+#[tokio::test(start_paused = true)]
+#[ignore = "known failure: no host stores the payments of programs, so it needs the own validator for pruned ones"]
+async fn host_that_has_seen_a_pruned_payment_of_a_program_pays_without_its_validator() {
+    // With an odd seed, the member's own validator is down.
+    let host = Host::connect(&MockLedger::new(1, None));
+    host.pay_with_key(3, 5, "INV-1");
+    host.expect_rows("a", "0,3,6,INV-2", Ok(1)).await;
+    sleep(2 * DAY).await;
+    host.ledger.prune_history(DAY);
+    host.expect_rows("b", "0,3,7,INV-3", Ok(1)).await;
+}
+
+#[tokio::test(start_paused = true)]
+#[ignore = "known failure: `submit` does not look its name up among the keys of programs"]
+async fn run_is_refused_under_the_key_of_a_program() {
+    let (host, key) = (Host::new(), "rent".parse::<IdempotencyKey>().unwrap());
+    let call = Call { key: Some(key.compute_digest()), ..create_call(0, 3, 5, "Rent") };
+    host.ledger.execute_keyless_call(call);
+    host.expect_rows("rent --repeat", "0,3,5,Rent", Err("this name is the key of")).await;
 }

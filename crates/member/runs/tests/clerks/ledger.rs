@@ -59,6 +59,8 @@ struct LedgerState {
     mempool: Vec<(Instant, Request)>,
     /// It answers searches, and reports the pruned heights as a gap, like one that was wiped.
     has_own_validator: bool,
+    /// The member's validator answers each search without a match.
+    omits_matches: bool,
     /// Reads of the lane `rows` end here until a height is confirmed.
     lagging_height: Option<Height>,
     search_hook: Option<LocalBoxFuture<'static, ()>>,
@@ -96,6 +98,7 @@ impl MockLedger {
             restart_height: None,
             mempool: Vec::new(),
             has_own_validator: seed.is_multiple_of(2),
+            omits_matches: false,
             lagging_height: None,
             stall_end: Instant::now(),
             search_hook: None,
@@ -210,6 +213,10 @@ impl MockLedger {
     pub fn start_lagging(&self) {
         let height = self.get_height();
         self.state.borrow_mut().lagging_height = Some(height);
+    }
+
+    pub fn omit_matches(&self) {
+        self.state.borrow_mut().omits_matches = true;
     }
 
     /// Runs `hook` during the next search of the member's validator.
@@ -373,6 +380,7 @@ impl Ledger for MockLedger {
                 transfer: entry.clone(),
             }));
         }
+        payments.retain(|_| !state.omits_matches);
         let list_newest = |(query, has_key): (&PaymentQuery, bool)| {
             let is_match = |PaymentMatch { transfer: entry, .. }: &&PaymentMatch| match query {
                 PaymentQuery::Reference { to, reference } => {
