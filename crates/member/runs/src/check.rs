@@ -15,24 +15,29 @@
 //! check has missed a checked payment. A program takes no lock, so its payments need the confirmed height.
 
 use std::cell::LazyCell;
+use std::time::Duration;
 
 use itertools::Itertools;
 use silverbrook_submitter::IdempotencyKey;
-use silverbrook_types::{Timeline, Transfer};
+use silverbrook_types::{Height, Lane, Timeline, Transfer};
 
 use crate::call::{has_reference, parse_generated_key};
 use crate::error::Result;
 use crate::fingerprint::Fingerprint;
 use crate::index::IndexVersion;
-use crate::matching::{Match, Matcher, compute_amount_start_ms};
-use crate::name::list_run_names;
+use crate::matching::{Class, Match, Matcher, compute_amount_start_ms};
+use crate::name::{compute_name_key, list_run_names, list_spellings};
 use crate::payment::Payment;
 use crate::programs::ProgramPayments;
 use crate::record::SavedTransfer;
-use crate::{Index, Ledger, LedgerTime, PaymentFile, RunName, RunSummary, SavedCall, Turn};
+use crate::{
+    Index, Ledger, LedgerTime, PaymentFile, PaymentRow, RunName, RunSummary, SavedCall, Turn,
+};
 
 /// A UUIDv7 may be this much later than its first use, because its host's clock was ahead.
 const MAX_KEY_LEAD_MS: u64 = 86_400_000;
+/// Bounds the heights whose keys [`find_program_call`] reads.
+const MAX_SAMPLED_ROWS: usize = 4;
 
 /// What the user asserts about the payments.
 #[derive(Clone, Copy, Debug, Default)]
@@ -290,4 +295,52 @@ impl<'a> PaymentCheck<'a> {
         });
         Ok(needed_gaps.max_by_key(|gap| gap.height))
     }
+}
+
+/// The call of a program that has `name` as its key. No index has those keys, so this reads the keys of the newest
+/// payments through `end` that equal one of the first rows of `file`. Only a repeat needs it: rules 2 and 3
+/// refuse such a row otherwise.
+pub(crate) async fn find_program_call(
+    ledger: &impl Ledger,
+    index: &Index,
+    file: &PaymentFile,
+    name: &RunName,
+    end: Height,
+) -> Result<Option<NameUse>> {
+    let rows = file.rows.iter().take(MAX_SAMPLED_ROWS).map(|row| {
+        let transfer = Transfer { linked: false, ..row.transfer };
+        PaymentRow { transfer, id: None, ..row.clone() }
+    });
+    let sample = PaymentFile::new(rows.collect(), None).expect("no row is linked or has an id");
+    let mut programs = ProgramPayments::new(&sample, &|_| true);
+    programs.read_new_payments(ledger, index, end).await?;
+    let payments = sample.rows.iter().flat_map(|row| {
+        let fingerprint = Fingerprint::from_reference(&row.transfer, &row.reference)
+            .unwrap_or_else(|| Fingerprint::from_amount(&row.transfer));
+        let payments = programs.found.0.get(&(fingerprint, Class::Keyed)).into_iter().flatten();
+        payments.filter(|saved| saved.transfer.amount == row.transfer.amount)
+    });
+    let keys = name.to_key().into_iter().flat_map(|key| list_spellings(&key));
+    let name_keys = keys.map(|key| compute_name_key(key.compute_digest())).collect_vec();
+    let mut read_height = Height(0);
+    for height in payments.map(|saved| saved.time.height).sorted() {
+        if height <= read_height {
+            continue;
+        }
+        let page = ledger.read_lane(Lane::Keys, height.previous(), Duration::ZERO).await?;
+        for link in &page.links {
+            for request in &link.entries {
+                let mut calls = request.calls.iter();
+                if let Some(call) = calls.find(|call| {
+                    call.outcomes.iter().any(|outcome| outcome.is_payment())
+                        && name_keys.contains(&compute_name_key(call.key))
+                }) {
+                    let saved = SavedCall::new(link.into(), request.id, call.clone());
+                    return Ok(Some(NameUse::Call(saved)));
+                }
+            }
+        }
+        read_height = page.end.height;
+    }
+    Ok(None)
 }

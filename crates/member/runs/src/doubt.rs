@@ -122,7 +122,7 @@ impl Doubt {
     pub(crate) fn from_name_use(index: &Index, name_use: &NameUse) -> Self {
         let doubt = Self::new(match name_use {
             NameUse::Call(saved) => format!(
-                "this name is the key of a command or a gateway's file, which was paid on {} at height {}. \
+                "this name is the key of a command or a gateway's call, which was paid on {} at height {}. \
                  Repeat that call to get its result, or give a new payment a new name",
                 format_timestamp(index, saved.time.timestamp_ms),
                 saved.time.height

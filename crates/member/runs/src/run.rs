@@ -14,7 +14,7 @@ use silverbrook_types::limits::{MAX_BATCH_OPERATIONS, MAX_REQUEST_CALLS, MAX_REQ
 use silverbrook_types::{Call, Height, KeyDigest, Lane, LedgerClock, Outcome, RequestId, Timeline};
 use tokio::time::Instant;
 
-use crate::check::PaymentCheck;
+use crate::check::{PaymentCheck, find_program_call};
 use crate::error::Result;
 use crate::guard::list_run_guards;
 use crate::ledger::{advance_ledger_time, prove_missed_deadline, select_expiry_ms};
@@ -25,7 +25,8 @@ use crate::prediction::{PayeeCache, predict_outcomes};
 use crate::record::{Checkpoint, Header, SavedTransfer};
 use crate::sender::{RequestEnd, Sender};
 use crate::{
-    Index, Intent, Ledger, LedgerTime, PaymentFile, RunError, RunName, SavedCall, Turn, Waivers,
+    Doubt, Index, Intent, Ledger, LedgerTime, PaymentFile, RunError, RunName, SavedCall, Turn,
+    Waivers,
 };
 
 /// Two full batches.
@@ -171,7 +172,15 @@ pub async fn pay_run(
     let mut check = PaymentCheck::new(file, &|_| true, Waivers { is_repeat, earliest_payment_ms });
     if options.intent.name.is_some() && file.origin.is_none() {
         let read_run = || index.read_run(index.resolve_name(&result.name)?.id);
-        let paid_count = index.read_latest(ledger, read_run).await?.1.summary.row_count;
+        let (time, run) = index.read_latest(ledger, read_run).await?;
+        let paid_count = run.summary.row_count;
+        if is_repeat
+            && paid_count == 0
+            && let Some(name_use) =
+                find_program_call(ledger, index, file, &result.name, time.height).await?
+        {
+            return Err(Doubt::from_name_use(index, &name_use).into());
+        }
         check.expects_paid_rows = paid_count >= file.rows.len() as u64;
     }
     let (latencies, deadline) = (HashMap::new(), Instant::now() + options.timeout);

@@ -145,10 +145,10 @@ async fn host_that_has_seen_a_pruned_payment_of_a_program_pays_without_its_valid
 }
 
 #[tokio::test(start_paused = true)]
-#[ignore = "known failure: `submit` does not look its name up among the keys of programs"]
 async fn run_is_refused_under_the_key_of_a_program() {
     let (host, key) = (Host::new(), "rent".parse::<IdempotencyKey>().unwrap());
     let call = Call { key: Some(key.compute_digest()), ..create_call(0, 3, 5, "Rent") };
     host.ledger.execute_keyless_call(call);
+    host.expect_rows("other --repeat", "0,3,5,Rent", Ok(1)).await;
     host.expect_rows("rent --repeat", "0,3,5,Rent", Err("this name is the key of")).await;
 }

@@ -69,8 +69,6 @@ pub fn list_cells() -> Vec<Cell> {
         match (second, variant) {
             (Entry::Program | Entry::Debit, _) => false,
             (Entry::KeylessTransfer, Repeat | RepeatWithName) => false,
-            // Only a key cache has the key of a program, and `submit` reads none.
-            (Entry::Submit { .. }, RepeatWithName) if first == Entry::Program => false,
             (_, RepeatWithName) => {
                 !second.has_id() && !matches!(first, Entry::KeylessTransfer | Entry::Debit)
             }
