@@ -6,4 +6,4 @@
 
 **Fix.** If a paid row is in the file under another strict id, the refusal says so, and does not advise `--skip-paid`. The cut file itself is still paid: it is also a valid file without a final line ending, and reaches the right payee with the right amount. A new name with that flag pays the row again, since two strict ids are two payments.
 
-**Test:** `corrections::skip_paid_is_not_advised_if_a_paid_row_has_another_strict_id`.
+**Test:** `corrections::skip_paid_is_not_advised_if_a_paid_row_has_another_strict_id`, and the marked `row_whose_id_was_truncated_is_not_paid_again_under_a_new_name`.

@@ -62,6 +62,7 @@ pub async fn predict_transfers(
 ) -> Result<Json<DryRun>, Problem> {
     let Json(list) =
         body.map_err(|rejection| Problem::new(ErrorCode::Malformed, rejection.body_text()))?;
+    list.check_references()?;
     let (deadline, mut call) = (list.deadline, Call::from(list));
     let (zero_legs, key) = (ZeroLegs::remove_from(&mut call), generate_key());
     let mut access = KeyAccess::new(&gateway, &token, &key, convert_wait(query.wait_ms));

@@ -207,8 +207,8 @@ impl<'a> PaymentCheck<'a> {
     }
 
     fn find_name_use(&self, index: &Index, identity: Identity) -> Result<Option<NameUse>> {
-        match identity {
-            Identity::Run { is_new: true, .. } => {}
+        let key = match identity {
+            Identity::Run { is_new: true, .. } => None,
             Identity::Run { name, .. } => {
                 // A file of rejected rows holds none of the rows that were paid before it was written.
                 if name.text.is_none()
@@ -218,17 +218,20 @@ impl<'a> PaymentCheck<'a> {
                     return Ok(Some(NameUse::Release1Run));
                 }
                 // An earlier release has let a run and a key share a name, and that run may go on.
-                if index.read_run(name.id)?.summary.row_count == 0 {
-                    return Ok(index.find_named_call(name)?.map(NameUse::Call));
+                if index.read_run(name.id)?.summary.row_count > 0 {
+                    return Ok(None);
+                } else if let Some(saved) = index.find_named_call(name)? {
+                    return Ok(Some(NameUse::Call(saved)));
                 }
+                // Another spelling of the name may be another run.
+                name.to_key()
             }
-            Identity::Key(key) => {
-                for name in list_run_names(key) {
-                    let summary = index.read_run(index.resolve_name(&name)?.id)?.summary;
-                    if summary.row_count > 0 {
-                        return Ok(Some(NameUse::Run(summary)));
-                    }
-                }
+            Identity::Key(key) => Some(key.clone()),
+        };
+        for name in key.iter().flat_map(list_run_names) {
+            let summary = index.read_run(index.resolve_name(&name)?.id)?.summary;
+            if summary.row_count > 0 {
+                return Ok(Some(NameUse::Run(summary)));
             }
         }
         Ok(None)

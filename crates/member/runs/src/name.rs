@@ -79,7 +79,9 @@ pub(crate) fn list_spellings(key: &IdempotencyKey) -> Vec<IdempotencyKey> {
 
 /// The runs that `key` names if it is given to `submit`.
 pub(crate) fn list_run_names(key: &IdempotencyKey) -> Vec<RunName> {
-    list_spellings(key).iter().filter_map(|key| quote_key(key.as_str()).parse().ok()).collect()
+    // In quotes, a generated name is a chosen one.
+    let list_texts = |key: IdempotencyKey| [quote_key(key.as_str()), format!("{:?}", key.as_str())];
+    list_spellings(key).into_iter().flat_map(list_texts).filter_map(|it| it.parse().ok()).collect()
 }
 
 /// Only a quoted key may hold a space.

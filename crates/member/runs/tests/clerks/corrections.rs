@@ -145,3 +145,12 @@ async fn rejected_rows_of_an_earlier_release_are_paid_on_a_ledger_that_was_once_
     let corrected = rejected.rsplit_once('.').unwrap().0.replace("0,99,5", "0,3,5") + "\n";
     assert_eq!(host.submit_file("", &corrected).await.unwrap().0, 1);
 }
+
+#[tokio::test(start_paused = true)]
+#[ignore = "known failure: a truncated last id is another strict id, so a new name pays its row again"]
+async fn row_whose_id_was_truncated_is_not_paid_again_under_a_new_name() {
+    let (host, text) = (Host::new(), "from,to,amount,id\n0,3,900,rent_4711\n");
+    _ = host.submit_file("a", text.strip_suffix("11\n").unwrap()).await;
+    _ = host.submit_file("b --skip-paid", text).await;
+    assert_eq!(host.ledger.get_balance(3), 900);
+}

@@ -152,3 +152,13 @@ async fn run_is_refused_under_the_key_of_a_program() {
     host.expect_rows("other --repeat", "0,3,5,Rent", Ok(1)).await;
     host.expect_rows("rent --repeat", "0,3,5,Rent", Err("this name is the key of")).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn generated_name_is_refused_with_or_without_quotes_once_the_other_form_has_paid() {
+    let names = ["run-00000000000000ab", "\"run-00000000000000ab\""];
+    for [first, second] in [names, [names[1], names[0]]] {
+        let host = Host::new();
+        host.expect_rows(first, "0,3,5,Rent", Ok(1)).await;
+        host.expect_rows(&format!("{second} --repeat"), "0,3,5,Rent", Err("names a run")).await;
+    }
+}
