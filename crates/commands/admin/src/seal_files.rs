@@ -41,15 +41,20 @@ pub(crate) fn record_sealed_change(
         if directory == state.profile_directory { state.get_path().to_owned() } else { directory }
     });
     for directory in directories.unique().filter(|directory| directory.join(".").is_dir()) {
-        let path = get_record_path(&directory, &epochs);
-        let write_record = || {
-            let stored = path.exists().then(|| read_chains(&path, &epochs)).transpose()?;
-            let stored = stored.into_iter().flatten().map(|chain| chain.epochs);
-            write_chains(&path, stored.chain([epochs.clone()])).map(|()| _ = assign_owner(&path))
-        };
-        if let Err(error) = write_record() {
-            tracing::warn!("cannot record the change for a later restart of the ledger: {error:#}");
-        }
+        record_chain(&directory, &epochs);
+    }
+}
+
+/// Adds `epochs` to the record in `directory`. Only warns of a failure.
+pub(crate) fn record_chain(directory: &Path, epochs: &EpochHistory) {
+    let path = get_record_path(directory, epochs);
+    let write_record = || {
+        let stored = path.exists().then(|| read_chains(&path, epochs)).transpose()?;
+        let stored = stored.into_iter().flatten().map(|chain| chain.epochs);
+        write_chains(&path, stored.chain([epochs.clone()])).map(|()| _ = assign_owner(&path))
+    };
+    if let Err(error) = write_record() {
+        tracing::warn!("cannot record the change for a later restart of the ledger: {error:#}");
     }
 }
 

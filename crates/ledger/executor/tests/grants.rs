@@ -302,6 +302,32 @@ fn rejected_lock_on_an_account_that_is_opened_later_ends_with_the_revocation() {
 }
 
 #[test]
+#[ignore = "known failure: a rejected lock binds an account that its member opens before the next seal"]
+fn rejected_lock_does_not_bind_an_account_that_is_opened_later() {
+    let mut ledger = Ledger::new();
+    let operations =
+        [create_grant(ACCOUNT_COUNT, GRANTEE, EXPIRY_MS, true), Operation::OpenAccount];
+    assert_eq!(ledger.execute_operations(OWNER, &operations)[0], Outcome::UnknownAccount);
+    let transfers =
+        [create_leg(1, ACCOUNT_COUNT, 1, None, false), create_debit(ACCOUNT_COUNT, 1, None)];
+    assert_eq!(ledger.execute_operations(OWNER, &transfers), [APPLIED; 2]);
+}
+
+#[test]
+#[ignore = "known failure: rules version 2 reports a foreign lock as applied, and suspends no deposits"]
+fn rules_version_2_rejects_a_foreign_lock_and_suspends_deposits() {
+    let mut ledger = Ledger::with_rules(2);
+    ledger.give_grant(OWNER, 1, true);
+    let foreign = ledger.execute_operations(OTHER, &[create_grant(5, GRANTEE, EXPIRY_MS, true)]);
+    ledger.execute_seal(Action::RevokeTransferKey { member: MemberIndex(OWNER) });
+    let deposit = ledger.execute_operations(0, &[create_leg(0, 1, 5, None, false)]);
+    assert_eq!(
+        [foreign[0], deposit[0]],
+        [Outcome::NotOwner, Outcome::Denied(Denial::DepositsSuspended)]
+    );
+}
+
+#[test]
 fn lock_of_a_revoked_key_takes_no_deposit_until_it_is_renewed_or_ended() {
     let mut ledger = Ledger::new();
     let id = ledger.give_grant(OWNER, 1, true);

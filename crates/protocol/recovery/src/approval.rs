@@ -105,10 +105,15 @@ fn check_retired_accounts(
         matches!(loss.cause, LossCause::Seal(_) | LossCause::ArchiveOfEarlierRestart)
             && !restart.history.kept_epochs.list_restarts().is_empty()
     };
+    // Other members may have opened accounts after the known ones.
+    let compute_min_end = |start: u32| {
+        known_count
+            .saturating_add(known_count.saturating_sub(start).min(DEFAULT_RETIRED_MARGIN) / 2)
+    };
     match restart.proposal.find_retired_accounts() {
         None if losses.0.iter().all(is_earlier) => Ok(()),
         None => Err(Refusal::UndeclaredLoss(losses.clone())),
-        Some(range) if known_count <= range.end.0 => Ok(()),
+        Some(range) if compute_min_end(range.start.0) <= range.end.0 => Ok(()),
         Some(range) => Err(Refusal::ReusedAccount {
             account: AccountId(known_count - 1),
             count: known_count.saturating_sub(range.start.0).saturating_add(DEFAULT_RETIRED_MARGIN),

@@ -27,7 +27,7 @@ use self::proof::VerifiedProof;
 use self::validator::{MemberMedia, StoppedValidator};
 use crate::approval::{ApprovalFile, Approver, select_approvals, select_valid_files};
 use crate::change_file::ChangeFile;
-use crate::seal_files::write_chains;
+use crate::seal_files::{record_chain, write_chains};
 use crate::submission::AppliedChange;
 
 /// That of `deploy/silverbrook-gateway.service`.
@@ -153,6 +153,13 @@ impl RestartStep<'_> {
         } = decide_approval(&restart, &evidence, &request)
             .map_err(|refusal| self.explain_refusal(refusal))?;
         report_losses(&restart, &accepted_losses);
+        // The epoch cache is deleted after the restart, but a discarded admission must stay known.
+        if let Some(session) = media.profile
+            && session.client.epochs().get_latest().descriptor.members.len()
+                > restart.membership.descriptor.members.len()
+        {
+            record_chain(session.state_directory.get_path(), session.client.epochs());
+        }
         let evidence = ApprovalEvidence { has_intact_record, signed_headers };
         directory.record_restart_approval(index, epochs, &approved_restarts, evidence, || {
             media.open_approval_log(config, epochs, index).write_restarts(&approved_restarts)

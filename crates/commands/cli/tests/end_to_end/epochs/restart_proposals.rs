@@ -15,18 +15,19 @@ use super::voting_records::wait_for_status;
 use super::{CLUSTER, audit_ledger, create_profile, submit_transfer, wait_until_voting};
 use crate::harness::{Devnet, Workspace, lock_machine};
 
-/// Applies `modify` to the last header of `change`, with which its proof ends.
+/// Applies `modify` to the last header of `change` in its proof.
 fn forge_last_header(mut change: Value, modify: fn(&mut FinalityHeader)) -> Value {
     let mut proof = hex::decode(change["restart_proof"].as_str().unwrap()).unwrap();
     let digest = &mut change["proposal"]["actions"][0]["restart"]["header_digest"];
     let mut headers = (0..proof.len()).filter_map(|offset| {
-        Some((offset, FinalityHeader::try_from_slice(&proof[offset..]).ok()?))
+        Some((offset, FinalityHeader::deserialize(&mut &proof[offset..]).ok()?))
     });
     let (offset, mut header) =
         headers.rfind(|(_, header)| json!(header.compute_digest()) == *digest).unwrap();
+    let end = offset + encode(&header).len();
     modify(&mut header);
     *digest = json!(header.compute_digest());
-    proof.splice(offset.., encode(&header));
+    proof.splice(offset..end, encode(&header));
     change["restart_proof"] = hex::encode(proof).into();
     change
 }

@@ -151,7 +151,7 @@ fn captures_during_a_revocation_are_denied_after_its_seal_and_the_leader_stays()
 #[test]
 fn lock_on_a_foreign_or_unopened_account_debits_nothing_and_is_not_shown_as_collateral() {
     let (_machine, workspace) = (lock_machine(), Workspace::new());
-    let devnet = start_devnet(&workspace, "--accounts 8 --account-quota 1");
+    let devnet = start_devnet(&workspace, "--accounts 8 --account-quota 1 --rules-version 2");
     let [grantee, grantor] = [0, 1].map(|member| RequestSender::new(&workspace, &devnet, member));
     let [own, foreign, unopened] = [1, 2, 8].map(|account| {
         let request = create_keyless_request(1, vec![create_lock(account, 0)]);

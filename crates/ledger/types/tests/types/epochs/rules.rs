@@ -202,3 +202,14 @@ fn restart_under_rules_1_invalidates_no_request() {
     assert_eq!(find_error(&restarted, &sign_request(&chain.epochs, true)), None);
     assert!(sign_request(&restarted, true).request.fields.is_empty());
 }
+
+#[test]
+#[ignore = "known failure: on circuit 1, a request with a key from before a restart stays valid"]
+fn request_with_a_key_from_before_a_restart_is_invalid_on_circuit_1() {
+    let chain = TestChain::with_rules(1, CIRCUIT_1_PARAMETERS).unwrap();
+    let signed = sign_request(&chain.create_reader(), true);
+    assert_eq!(
+        find_error(&chain.restart_from_genesis(1), &signed),
+        Some(RequestError::WrongTimeline)
+    );
+}

@@ -8,7 +8,9 @@ use crate::epochs::restart::{
     delete_data_directories, format_approval, format_config_path, format_proposal,
     format_undeclared_proposal, propose_restart, submit_proposal, wait_for_height,
 };
-use crate::epochs::restart_evidence::{complete_restart, halt_ledger, start_with_backup};
+use crate::epochs::restart_evidence::{
+    complete_restart, halt_ledger, list_profile_caches, start_with_backup,
+};
 use crate::epochs::restart_key_changes::{CONSENT, lose_later_heights, propose_with_changes_of};
 use crate::epochs::{CLUSTER, apply_change, audit_ledger, rotate_key, submit_transfer};
 use crate::gateway::{CREATE, start_gateway};
@@ -84,9 +86,11 @@ fn second_restart_from_the_same_backup_retires_more_and_a_waiting_opening_skips_
     // The profile shows the first restart, but no longer the account.
     let counter = format!("net/used-accounts-{:.16}", devnet.get_genesis_root());
     std::fs::remove_file(workspace.get_path(&counter)).unwrap();
-    propose_restart(&workspace, 0);
     let approval = format!("{} --cluster net {CONSENT}", format_approval(1));
-    workspace.expect_error(2, &approval, "`--retire-accounts 2001`");
+    for count in [1000, 1001] {
+        submit_proposal(&workspace, &format!("{} --retire-accounts {count}", format_proposal(0)));
+        workspace.expect_error(2, &approval, "`--retire-accounts 2001`");
+    }
 }
 
 #[test]
@@ -231,4 +235,65 @@ fn key_that_an_absent_member_revoked_does_not_pay_after_a_restart() {
     complete_restart(&workspace, &mut devnet, CONSENT);
     let theft = workspace.run_command(&format!("transfer {CLUSTER} --from 3 --to 4 --amount 1"));
     assert_ne!(theft.code, 0, "{}", theft.stdout);
+}
+
+#[test]
+#[ignore = "known failure: a proposer without a record of a discarded admission reuses its index"]
+fn discarded_index_is_not_reused_by_a_proposer_without_its_record() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let (mut devnet, _) = start_with_backup(&workspace);
+    for name in ["market", "stranger"] {
+        let root = devnet.get_genesis_root();
+        workspace.expect_json(
+            0,
+            &format!("change join --dir {name} --name {name} --genesis-root {root}"),
+        );
+    }
+    apply_change(&workspace, "--add-member market/member.json");
+    lose_later_heights(&workspace, &devnet);
+    propose_restart(&workspace, 0);
+    complete_restart(&workspace, &mut devnet, CONSENT);
+    submit_transfer(&workspace, 0, "");
+    let admission =
+        "change propose --cluster net --output again.json --add-member stranger/member.json";
+    workspace.expect_error(2, admission, "--reuse-index");
+}
+
+#[test]
+fn approver_of_a_restart_remembers_the_admission_that_it_discards() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let (mut devnet, _) = start_with_backup(&workspace);
+    for name in ["market", "stranger"] {
+        let root = devnet.get_genesis_root();
+        workspace.expect_json(
+            0,
+            &format!("change join --dir {name} --name {name} --genesis-root {root}"),
+        );
+    }
+    apply_change(&workspace, "--add-member market/member.json");
+    halt_ledger(&workspace, &devnet, submit_transfer(&workspace, 0, ""), &[0, 1, 2, 3]);
+    propose_restart(&workspace, 0);
+    complete_restart(&workspace, &mut devnet, &format!("--cluster net {CONSENT}"));
+    list_profile_caches(&workspace, &devnet).iter().for_each(|path| _ = std::fs::remove_file(path));
+    submit_transfer(&workspace, 0, "");
+    let admission =
+        "change propose --cluster net --output again.json --add-member stranger/member.json";
+    workspace.expect_error(2, admission, "--reuse-index");
+}
+
+#[test]
+#[ignore = "known failure: an account beyond the retired numbers, which no approver knows, gets a new owner"]
+fn payment_to_a_discarded_account_beyond_the_retired_numbers_reaches_no_new_owner() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let (mut devnet, _) = start_with_backup(&workspace);
+    let open_account = |member: u16| {
+        workspace.expect_json(0, &format!("open-account {CLUSTER} --member {member}"))["account"]
+            .take()
+    };
+    let discarded = [1, 2].map(open_account)[1].take();
+    lose_later_heights(&workspace, &devnet);
+    submit_proposal(&workspace, &format!("{} --retire-accounts 1", format_proposal(0)));
+    complete_restart(&workspace, &mut devnet, CONSENT);
+    submit_transfer(&workspace, 0, "");
+    assert_ne!(open_account(3), discarded);
 }

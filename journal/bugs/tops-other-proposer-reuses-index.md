@@ -1,0 +1,9 @@
+# Only one member refused to reuse a discarded index
+
+**Found by** a model-made tester. Another proposer than the one that had applied the admission gave its index to a stranger.
+
+**Cause.** The others knew the admission only from their epoch caches, which are deleted after such a restart.
+
+**Fix.** Each approver whose profile knows a discarded admission stores that chain in `key-changes-*`. A proposer that never knew it is still not refused, which `discarded_index_is_not_reused_by_a_proposer_without_its_record` marks.
+
+**Test.** `approver_of_a_restart_remembers_the_admission_that_it_discards`.
