@@ -9,6 +9,7 @@ mod damage;
 pub(crate) mod faults;
 mod fixture;
 mod fuzz;
+mod known_failures;
 mod lanes;
 mod last_copies;
 mod own_log;
