@@ -37,9 +37,10 @@ which takes 31 hours for 22 TB at 200 MB/s, and those checks expire together aga
 
 ## Seeded tests
 
-`tests/random_faults.rs` has a seed for each file of a pruned validator, its backup and its archives, which corrupts, truncates or deletes it, and in half of the seeds a random second one,
+`tests/random_faults.rs` has a seed for each file of a pruned validator, its backup and its archives, which corrupts, truncates or deletes it, 25 seeds that do so to two files,
 and 80 cases in which one or two consecutive reads or writes of a command fail. After each command, every height that was readable must still be,
 a successful `create` must verify, a verified backup must restore, and a restored one must start alone with its member's whole feed.
+With the check of the own log removed, the seeded damage first passed, because a second fault hid the one that mattered. So each file is now damaged alone too.
 They call the commands' functions, and start no process.
 
 ## Older limits

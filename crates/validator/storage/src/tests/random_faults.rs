@@ -26,6 +26,7 @@ use crate::*;
 const FIRST_KEPT_HEIGHT: u64 = 15;
 const BACKUP_HEIGHT: u64 = 30;
 const LAST_HEIGHT: u64 = 45;
+const PAIR_COUNT: usize = 25;
 const COMMANDS: [Command; 4] = [Command::Create, Command::Export, Command::Prune, Command::Restore];
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -144,14 +145,18 @@ fn check_restored(ledger: &Ledger, data: &Path) {
 fn no_command_loses_a_height_or_accepts_an_incomplete_backup_after_damage_to_two_files() {
     let ledger = Ledger::generate(LAST_HEIGHT, 2);
     let (intact, mut success_counts) = (Stores::new(&ledger), [0; 4]);
-    // Each file is the first damaged one of a seed.
+    // Each file is damaged alone, because a second fault may hide the first. The later seeds damage two.
     let file_count: usize = intact.list_paths().map(|root| list_files(root).len()).iter().sum();
-    for seed in 0..file_count {
+    for seed in 0..file_count + PAIR_COUNT {
         let (stores, mut rng) = (intact.copy_stores(), StdRng::seed_from_u64(seed as u64));
         let list_store =
             |root: &Path| list_files(root).iter().map(|it| root.join(it)).collect_vec();
         let files = stores.list_paths().map(list_store).concat();
-        for path in [&files[seed], files.choose(&mut rng).unwrap()].into_iter().take(1 + seed % 2) {
+        let paths = match files.get(seed) {
+            Some(path) => vec![path],
+            None => [(); 2].map(|()| files.choose(&mut rng).unwrap()).into(),
+        };
+        for path in paths {
             let Ok(mut bytes) = fs::read(path) else { continue };
             let (offset, kind) = (rng.random_range(0..bytes.len().max(1)), rng.random_range(0..3));
             println!("seed {seed}: fault {kind} at byte {offset} of {path:?}");
@@ -167,7 +172,7 @@ fn no_command_loses_a_height_or_accepts_an_incomplete_backup_after_damage_to_two
         }
     }
     assert!(
-        success_counts.iter().all(|count| (1..file_count).contains(count)),
+        success_counts.iter().all(|count| (1..file_count + PAIR_COUNT).contains(count)),
         "{success_counts:?}"
     );
 }
