@@ -37,6 +37,7 @@ time. The current rules and figures are in [docs/](../docs), and [bugs/](bugs/RE
 - [Repairing a ledger time that ran ahead](time-repair.md)
 - [Idempotency keys on the ledger](lanes.md)
 - [One genesis root for each launch](launch-nonce.md)
+- [Rules version 3](rules-version-3.md)
 
 ## Proofs
 
@@ -90,6 +91,7 @@ time. The current rules and figures are in [docs/](../docs), and [bugs/](bugs/RE
 - [Freezing the formats](format-freeze.md)
 - [Upgrading a ledger that release 1 left unfinalized](release-1-upgrade.md)
 - [Upgrading each released format at an agreed time](upgrade-to-format-5.md)
+- [Last copies](last-copies.md)
 
 ## Clients and commands
 
@@ -114,6 +116,12 @@ time. The current rules and figures are in [docs/](../docs), and [bugs/](bugs/RE
 - [Several requests in flight under a daily limit](concurrent-budgets.md)
 - [History without the member's own validator](history-reads.md)
 - [Answers that cannot look whole when they are not](whole-answers.md)
+- [Limits of access control and audits that stay](access-limits.md)
+- [One caller's share of a server](caller-shares.md)
+- [What an answer needs before it says "unpaid"](negative-answers.md)
+- [One check for every way to pay](one-payment-check.md)
+- [The state of a profile](profile-state.md)
+- [What a read falls back to](read-verification.md)
 
 ## Measurements
 

@@ -371,3 +371,153 @@ Each entry has one bug: its trigger, its cause and the fix. An entry describes t
 - [A prover's warm-up mapped three quarters of the machine's memory](prefault-without-limit.md)
 - [SIGTERM during a start ended a validator without an exit code](sigterm-during-start.md)
 - [A backup's update accepted or worsened damage in its own log](backup-accepts-damaged-own-log.md)
+- [Backups were accepted without the own log of pruned heights](backup-accepts-incomplete-own-log.md)
+- [A busy leader takes its own delay for a lossy link](catchup-busy-leader-resigns-in-link-check.md)
+- [A lagging validator fetches heights slower than the peak load adds them](catchup-history-budget-below-peak-rate.md)
+- [A validator that is behind complains of an honest leader](catchup-lagging-validator-replaces-leader.md)
+- [A lagging validator floods its peers with pulls of proofs](catchup-proof-pulls-pause-links.md)
+- [A second state sync can fetch the whole history](catchup-second-sync-replays-all-history.md)
+- [A voter exceeds its stated 500 MiB](catchup-voter-memory-is-allocator-slack.md)
+- [After a disaster recovery, a batcher kept paying and called each receipt a fork](clients-batcher-reports-fork-after-restart.md)
+- [A file was partly paid if a payee took no deposits](clients-file-prediction-ignores-closed-payee.md)
+- [A line break in a header cell shifted the columns](clients-header-line-break-shifts-columns.md)
+- [An owner's feed omitted a failed debit under its grant](clients-owner-feed-omits-denied-debit.md)
+- [A file of rejected rows changed a reference](clients-rejected-file-changes-reference.md)
+- [After a time repair, reports dated payments in the future](clients-report-time-ahead-after-repair.md)
+- [After pruning, the status page downloaded no CSV statement](clients-status-page-csv-fails-after-pruning.md)
+- [After a time repair, a paid file was paid again](clients-time-repair-ends-amount-window.md)
+- [A truncated id paid its row twice](clients-truncated-id-pays-row-twice.md)
+- [Commands panicked when they printed a path that is not UTF-8](commands-panic-on-non-utf8-path.md)
+- [A validator that caught up across a seal was banned for a valid request](core-lagging-validator-banned-after-seal.md)
+- [The next leader reported a stall for requests that had expired in its queue](core-next-leader-keeps-expired-queue.md)
+- [An outage of the aggregating validators slows ordering after it](core-outage-throttles-ordering.md)
+- [Without a quorum, a state sync ended a validator's reads](core-state-sync-stops-reads-without-quorum.md)
+- [`/v1/runs` reported ids as paid that it had never paid](files-gateway-run-ignores-changed-ids.md)
+- [One name paid once at `/v1/runs`, and again with `submit`](files-gateway-run-repaid-by-submit.md)
+- [The rerun of an applied `grant renew --key` failed once the grant had changed](files-keyed-grant-retry-fails.md)
+- [`transfer` paid, and then reported that nothing was paid](files-paid-transfer-reported-unpaid.md)
+- [A read sent thousands of calls a second to validators that had pruned](files-pruned-read-floods-validators.md)
+- [A read-only profile forgot its commands](files-read-only-profile-forgets-commands.md)
+- [A file of rejected rows paid a corrected row that it had already paid](files-rejected-file-skips-own-rows.md)
+- [A run of release 1 paid its first rows again on another host](files-release-1-run-repaid-on-other-host.md)
+- [`--repeat` paid an id again that format 4 had recorded](files-repeat-pays-old-id.md)
+- [`repeat` paid an id again that was in pruned history](files-repeat-pays-pruned-id.md)
+- [A retry that forgot its chosen key paid again](files-retry-without-chosen-key.md)
+- [A check missed a payment that `/v1/transfers` had finished](files-stale-check-repays-program.md)
+- [A removed member read all members' transfers](guards-expelled-member-reads-everything.md)
+- [A limited token saw other grants in `next_cursor`](guards-grant-cursor-reveals-other-accounts.md)
+- [Waiting grant queries exhausted a validator's memory](guards-grant-queries-exhaust-memory.md)
+- [During an outage, a 503 had no retry delay](guards-outage-503-lacks-retry-delay.md)
+- [Bodies of waiting reads exhausted a gateway's memory](guards-read-bodies-exhaust-gateway-memory.md)
+- [A leaked token paid after its file was replaced](guards-replaced-token-file-still-pays.md)
+- [A waiting read outlived its token](guards-revoked-token-reads-later-transfers.md)
+- [A delayed copy of a call paid after its 403](known-k02-delayed-copy-pays-after-403.md)
+- [A key paid after its 409 `deadline_passed`](known-k03-key-pays-after-deadline-passed.md)
+- [`--skip-paid` counted an unpaid row as paid if `id` only numbered the rows](known-k04-row-number-counts-as-paid.md)
+- [A file paid an invoice that its creditor had debited](known-k07-invoice-paid-after-direct-debit.md)
+- [A retry of `open-account` on another host opened a second account](known-k08-open-account-retry-on-other-host.md)
+- [A feed and a receipt showed a lock that secured nothing](known-k09-void-lock-in-feed.md)
+- [A dry run ignored deadlines and a token's limits](known-k10-dry-run-ignores-limits.md)
+- [Archivists claimed archives that had become corrupt](known-k11-archivist-claims-damaged-archive.md)
+- [A thief's lock took deposits after `revoke-key`](known-k15-lock-outlasts-revocation.md)
+- [A restart revived an ended mandate](known-k94-restart-revives-ended-grant.md)
+- [With a partial profile, one slow validator made a gateway deny a paid key](known-k95-partial-profile-stale-answers.md)
+- [One member could launch the ledger on rules version 1](known-k97-one-member-selects-rules-1.md)
+- [A mirror on loopback needed no token](known-k98-mirror-needs-no-token.md)
+- [A blocked call log hung the whole gateway](leads-blocked-call-log-hangs-gateway.md)
+- [A repeated command reported a missed deadline, and the first attempt then paid](leads-deadline-passed-then-paid.md)
+- [The reference `4711.00` was paid by a key and again by a row](leads-decimal-reference-paid-twice.md)
+- [A read-only token's dry run wrote to the ledger, and aborted another name's payment](leads-dry-run-aborts-other-token-call.md)
+- [Exports and backups went to the mount point of an absent volume](leads-export-to-absent-volume.md)
+- [Behind HAProxy, a call's only attempt got 401 and was paid](leads-haproxy-401-after-payment.md)
+- [Any validator could confirm the epoch in another's name](leads-other-server-confirms-epoch.md)
+- [One token's waiting reads stopped all payments](leads-read-only-token-blocks-payments.md)
+- [A gateway under the supplied unit forgot new addresses](leads-service-gateway-forgets-addresses.md)
+- [`submit --repeat` paid the applied rows of a report again](leads-submit-pays-report-again.md)
+- [A new UUIDv7 key skipped the check of pruned payments](leads-uuid-key-skips-pruned-check.md)
+- [`transfer` called a gateway's paid key "used for other operations"](leads-zero-leg-retry-conflicts.md)
+- [A new client refused every grant after a change of rules](library-new-client-refuses-valid-grant.md)
+- [`find_payments` answered below the verified height](library-payment-search-goes-back.md)
+- [`QueueTimeout` came after 35 s instead of 5 s](library-queue-timeout-comes-late.md)
+- [Revoking one member's key stopped the others that shared its client](library-revoked-key-stops-other-member.md)
+- [After `Unknown`, a batcher's caller got other callers' results](library-unknown-returns-other-calls-results.md)
+- [The time to check a file followed the member's earlier payments](limits-file-check-follows-history.md)
+- [One member's lane reads stopped the other gateways](limits-lane-reads-stop-payments.md)
+- [Legs of 0 bypassed the limit on a call's transfers](limits-zero-legs-exceed-gateway-memory.md)
+- [One token's late bid made another's call miss its deadline](market-deadline-expires-other-call.md)
+- [A fast clock omitted live grants](market-fast-clock-omits-live-grants.md)
+- [A grant on a new account got 422](market-grant-on-new-account-gets-422.md)
+- [HAProxy answered small calls with 502 after a gateway's crash](market-haproxy-does-not-repeat-calls.md)
+- [The feed of a past period needed a quorum](market-past-reads-need-quorum.md)
+- [A gateway that refused every new key was ready](market-ready-gateway-refuses-every-key.md)
+- [The reference "0" was lost, and a search for it found other transfers](market-reference-zero-is-lost.md)
+- [A refused call paid in its name's namespace](market-refused-call-pays-in-namespace.md)
+- [A lock was created after its 403](market-refused-grant-executes.md)
+- [A renewal locked released collateral again](market-renewal-relocks-released-account.md)
+- [A restart discarded a gateway's payments without consent](ops-approve-misses-service-gateway-height.md)
+- [A gateway exceeded a daily limit after a time repair](ops-daily-limit-exceeded-after-time-repair.md)
+- [The retry of a saved grant conflicted after a time repair](ops-grant-retry-conflicts-after-time-repair.md)
+- [A validator on an earlier release failed its member's searches](ops-late-validator-refuses-search.md)
+- [A member that joined a pruned ledger got 410 for a search without a match](ops-new-member-search-gets-410.md)
+- [A cut-off validator served discarded history, and `submit` paid twice](ops-own-validator-on-discarded-timeline.md)
+- [A file of rejected rows paid twice after a restart](ops-rejected-file-pays-twice-after-restart.md)
+- [A repeated key paid another member after a restart](ops-repeated-key-pays-stranger-after-restart.md)
+- [`revoke-key` did not list a thief's locks](ops-revoke-key-lists-no-grants.md)
+- [A blocked standard error hung a mirror](public-blocked-stderr-hangs-mirror.md)
+- [The quorum margin ignored provers](public-margin-ignores-provers.md)
+- [A mirror counted a truncated archive as complete](public-mirror-counts-truncated-archive.md)
+- [A mirror that was set up after one key rotation stopped at the next](public-mirror-misses-key-rotation.md)
+- [A bind-mounted tokens file hid a revocation](public-mounted-tokens-file-misses-revocation.md)
+- [A prover exceeds the memory limit under which it chose to prove](public-prover-exceeds-memory-limit.md)
+- [A proxy password with a slash appeared in errors](public-proxy-password-in-errors.md)
+- [A command of root split a profile's verified height](public-root-command-splits-verified-height.md)
+- [Rotating the call log lost lines](public-rotated-call-log-loses-lines.md)
+- [A slow download ended a mirror after a restart](reads-download-ends-mirror-after-recovery.md)
+- [One false 410 turned off a feed's proof](reads-false-410-disables-feed-proof.md)
+- [A filtered search reported no match although pruned heights held one](reads-filtered-search-hides-pruned-match.md)
+- [Two honest validators cut a statement into different pages](reads-honest-statement-pages-disagree.md)
+- [A mirror never repaired a batch that the validators had pruned](reads-mirror-never-repairs-pruned-height.md)
+- [A member's pruned feed could not be read from a time](reads-own-feed-by-time-gets-410.md)
+- [A period listed transfers after its end](reads-period-includes-later-transfers.md)
+- [After pruning, rejected transfers counted against the daily limit](record-daily-limit-counts-pruned-rejections.md)
+- [After midnight, a call under a daily limit executed long after `--expiry`](record-expiry-ignored-after-midnight.md)
+- [A partitioned mirror stayed ready](record-partitioned-mirror-stays-ready.md)
+- [A file of rejected rows was refused if two rows had one reference and the same accounts](runs-equal-rejected-rows-share-an-id.md)
+- [A running validator never wrote a corrupt `retention` again](store-corrupt-retention-never-repaired.md)
+- [A running validator never created a deleted `index/` again](store-deleted-index-never-rebuilt.md)
+- [A failed update replaced a backup's only usable aggregate](store-failed-update-discards-usable-aggregate.md)
+- [`history refill` exited with 0 and added nothing during a recovery](store-refill-exits-0-during-recovery.md)
+- [`history refill` asked for heights that its archive held](store-refill-refuses-sufficient-archive.md)
+- [`backup verify` accepted a corrupt own log after a failed update](store-verify-skips-own-log-after-failed-update.md)
+- [A checkpoint let `--repeat` pay a pruned id again](suspect-checkpoint-lets-repeat-pay-id.md)
+- [A feed overstated a lock's expiry after a time repair](suspect-feed-overstates-lock-expiry.md)
+- [A frozen member's dry run said that its payment would apply](suspect-frozen-dry-run-would-apply.md)
+- [A run was paid again while another command repaired the index](suspect-index-repair-repays-run.md)
+- [A restart kept a revocation, but revived the thief's grant](suspect-restart-revives-revoked-keys-grant.md)
+- [A retry got 403 from an older refusal, and the attempt between them paid](suspect-retry-joins-saved-refusal.md)
+- [A disk fault of seconds removed intact pages from the own log](suspect-transient-fault-drops-own-log.md)
+- [A file that was cut inside its last payee paid another account](suspect-truncated-payee-is-paid.md)
+- [Without a trailing slash, an export still accepted an absent volume](tclients-absent-volume-without-slash.md)
+- [An accepted loss outlived the refill that ended it](tclients-accepted-loss-outlives-refill.md)
+- [`restore` accepted a backup of format 5 that had lost its own log](tclients-restore-accepts-old-backup-without-own-log.md)
+- [A restored validator accepted an absent volume again](tclients-restore-forgets-used-volumes.md)
+- [An upgraded index let a run pay a pruned call's key again](tcore-migrated-index-repays-pruned-name.md)
+- [An earlier release's file of rejected rows is refused on a ledger that was once restarted](tcore-old-rejected-file-refused-after-restart.md)
+- [A generated run name in quotes paid its run again](tcore-quoted-generated-name-pays-again.md)
+- [The rerun of a renewal said that it had created an unrelated lock](tcore-renewal-rerun-blames-other-grant.md)
+- [A name that `submit` had paid got `deadline_passed`](tcore-run-name-paid-but-deadline-passed.md)
+- [An upgraded gateway reported a paid key as `invalid`](tcore-upgraded-gateway-calls-paid-key-invalid.md)
+- [A seal that an earlier restart had discarded blocked a time repair](tops-discarded-seal-blocks-time-repair.md)
+- [`--gateway-state` hid the supplied unit's state](tops-gateway-state-hides-service-state.md)
+- [A kept seal from a wrong clock blocked rotations for a year](tops-kept-seal-blocks-rotation.md)
+- [Only one member refused to reuse a discarded index](tops-other-proposer-reuses-index.md)
+- [A pending call to a retired account stopped a gateway on circuit 1](tops-pending-call-stops-gateway.md)
+- [An opening that waited through a restart got a retired number](tops-pending-opening-gets-retired-account.md)
+- [A repeated admission installed a revoked key](tops-readmission-installs-revoked-key.md)
+- [A rejected lock took effect on an account that was opened later](tops-rejected-lock-takes-effect.md)
+- [A repeated grant reached another member with the grantee's index](tops-repeated-grant-reaches-other-member.md)
+- [Retired account numbers consumed a small quota](tops-retired-numbers-consume-quota.md)
+- [Root or a read-only profile blocked the record of key changes](tops-root-owns-key-changes.md)
+- [An approver protected only one account after an earlier range](tops-second-restart-overlaps-by-one.md)
+- [A second restart gave an account's number to another member](tops-second-restart-reuses-account.md)
+- [A time repair shortened existing locks](tops-time-repair-shortens-lock.md)
