@@ -61,7 +61,11 @@ pub fn decide_approval(
         (request.consent.discard_through, history.compute_start_ms(request.unix_ms));
     let accepted_losses = check_losses(restart, evidence, known_losses, discard_through, now_ms)?;
     check_key_changes(restart, &chains, &request.consent)?;
-    let ends = chains.iter().map(|chain| chain.epochs.get_latest().descriptor.count_used_numbers());
+    // A profile learns only of a restart that was confirmed. Another chain may end with a superseded one.
+    let ends = chains
+        .iter()
+        .filter(|chain| chain.source == Source::Profile)
+        .map(|chain| chain.epochs.get_latest().descriptor.count_used_numbers());
     let known_count = ends.fold(request.known_account_count, u32::max);
     check_retired_accounts(restart, known_count, &accepted_losses)?;
     restart.check_times(request.unix_ms)?;

@@ -59,7 +59,7 @@ pub enum Refusal {
     )]
     UnprovenHeights { intact_count: usize, required_count: usize },
     #[error(
-        "the profile or an earlier restart shows that account {account} may have been opened. The \
+        "the profile shows that account {account} may have been opened. The \
          restart would give that number, or one soon after it, to a new account; propose it again with `--retire-accounts {count}`"
     )]
     ReusedAccount { account: AccountId, count: u32 },

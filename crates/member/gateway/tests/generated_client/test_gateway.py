@@ -112,8 +112,10 @@ class GeneratedClientTest(unittest.TestCase):
         opened = self.call_operation("open_account", idempotency_key="python-open")
         record = self.call_operation("get_account", account=opened.results[0].account)
         self.assertEqual((record.owner, record.balance), (0, "0"))
-        accounts = self.call_operation("list_accounts").accounts
-        self.assertEqual(accounts[-1].account, record.account)
+        page = self.call_operation("list_accounts")
+        while page.next_cursor:
+            page = self.call_operation("list_accounts", cursor=page.next_cursor)
+        self.assertEqual(page.accounts[-1].account, record.account)
         self.assertIsNone(self.call_operation("get_token").remaining_daily_amount)
         self.check_grant_operations(record.account)
         self.assertEqual(self.called_operations, set(self.operations))

@@ -354,7 +354,7 @@ impl Execution {
             unix_ms: halt_ms + delay_ms,
             may_discard_heights: true,
             account_count: 1,
-            retired_margin: 1,
+            retired_margin: 0,
             known_account_count: 0,
         }
     }
