@@ -114,7 +114,9 @@ class GeneratedClientTest(unittest.TestCase):
         self.assertEqual((record.owner, record.balance), (0, "0"))
         page = self.call_operation("list_accounts")
         while page.next_cursor:
-            page = self.call_operation("list_accounts", cursor=page.next_cursor)
+            page = self.call_operation(
+                "list_accounts", at_height=page.height, cursor=page.next_cursor
+            )
         self.assertEqual(page.accounts[-1].account, record.account)
         self.assertIsNone(self.call_operation("get_token").remaining_daily_amount)
         self.check_grant_operations(record.account)
