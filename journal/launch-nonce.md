@@ -41,3 +41,5 @@ The nonce let the last contributor try roots until its accomplices led first: 12
 | **Commitments before the contributions** | Chosen. They cover the accounts too |
 
 A member can still withhold its contribution after seeing the others, which gives it one more draw and names it. Under 10 members at most two are faulty, so commitments are optional there, and small scripts keep working.
+
+**Known failure.** `last_of_seven_contributors_cannot_choose_the_first_leaders`.

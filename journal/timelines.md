@@ -25,3 +25,5 @@ The cursor is always text. A number that became text only after a restart would 
 
 **Kept.** Ids of format version 4 have no timeline. One that is on the chain converts exactly; another still empties its cache. A header that a restart certifies is recognized by its digest, which a cursor lacks,
 so a stored cursor at such a height is refused although its entries were kept. That costs a repeated read.
+
+**Known failure.** `stored_cursor_resumes_after_a_restart_that_certifies_its_height`.

@@ -15,3 +15,5 @@ A peer that stalls now counts as silent, and one that has been connected is awai
 
 **Test.** `heights_are_gaps_while_their_only_holder_supplies_them`, `nothing_is_marked_pruned_while_a_peer_is_silent_stalled_or_disconnected`,
 `peer_that_was_connected_is_awaited_for_longer_than_its_link_can_pause`.
+
+**Known failure.** `peer_that_supplies_one_height_in_100_seconds_is_not_awaited_for_an_hour`.

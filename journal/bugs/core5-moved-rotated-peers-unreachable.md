@@ -12,3 +12,5 @@
 
 **Test.** `wiped_validator_rejoins_peers_that_have_all_moved_and_rotated_their_keys`.
 A [large seal](core5-large-seal-not-offered.md) needed a further fix.
+
+**Known failure.** `false_offer_does_not_displace_a_valid_seal`.

@@ -9,3 +9,5 @@
 **Limit.** Without `verified-epoch-*`, a height above the key cache's cursor has no digest. The gateway cannot show that the restart keeps it, so it exits once.
 
 **Test:** `gateway_that_starts_during_the_halt_runs_on_after_a_restart_that_certifies_its_height`.
+
+**Known failure.** `gateway_without_a_verified_epoch_file_survives_a_restart_that_certifies_its_height`.

@@ -13,3 +13,5 @@ also covered the lane `rows`, and failed on a released fixture: those keys deriv
 them instead.
 
 **Test.** `search_finds_a_number_that_was_sent_as_text_and_an_audit_finds_a_key_that_paid_twice`.
+
+**Known failures.** `mirror_detects_a_key_that_paid_twice` and `audit_finds_a_row_key_that_paid_twice`.

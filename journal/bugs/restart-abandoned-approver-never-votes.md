@@ -13,3 +13,5 @@ A quorum has signed that height, and its members refuse the restart, so the rest
 is completed. With intact disks that loses nothing.
 
 **Test.** `approver_votes_again_once_the_others_have_saved_a_height_above_its_restart`.
+
+**Known failure.** `ledger_resumes_after_two_members_approve_an_abandoned_restart`.

@@ -271,6 +271,24 @@ mod tests {
     }
 
     #[test]
+    #[ignore = "known failure: under 10 members, `assemble` needs no commitments"]
+    fn last_of_seven_contributors_cannot_choose_the_first_leaders() {
+        const FIRST_ACCOMPLICE: usize = 5;
+        let mut declarations =
+            Vec::from_iter((0..7).map(|i| create_contribution(i.into(), i, i, |_| {}).declaration));
+        let accounts = [Account { owner: MemberIndex(0), balance: Amount(1) }];
+        // One order in 21 starts with the last two members.
+        let is_found = (0..1_000_u32).any(|attempt| {
+            declarations[6].launch_nonce = Some(Digest::compute("attempt", &attempt));
+            let genesis = assemble_descriptor(&declarations, &accounts).unwrap();
+            let leaders = Committee::new(&genesis).unwrap().compute_leader_order();
+            leaders[..2].iter().all(|leader| leader.as_usize() >= FIRST_ACCOMPLICE)
+        });
+        let is_accepted = check_commitments(&declarations, &accounts, &[]).is_ok();
+        assert!(!(is_found && is_accepted), "a nonce that makes members 5 and 6 lead is accepted");
+    }
+
+    #[test]
     fn bad_contribution_is_refused_naming_the_member() {
         let first = create_contribution(0, 0, 0, |_| {});
         let valid = create_contribution(1, 1, 1, |_| {});

@@ -152,4 +152,26 @@ mod tests {
     fn trickle_is_no_progress() {
         assert_eq!(compare_intervals(&[[9000, 0], [15, 15]]), (false, [false, false]));
     }
+
+    #[tokio::test]
+    #[ignore = "known failure: an endless response of 320 kbit/s extends the timeout by 70 s"]
+    async fn call_ends_at_its_timeout_while_a_validator_sends_an_endless_response() {
+        let (ledger, ..) = start_ledger([Behaviour::Honest; 4]).await;
+        let client = crate::Client::new(ledger.genesis.clone(), &vec![String::new(); 4]).unwrap();
+        let client = client.pin_validator(Default::default()).unwrap();
+        let receive_endlessly = |_, _| async {
+            let mut interval = tokio::time::interval(Duration::from_millis(100));
+            // The response outlasts the test.
+            for _ in 0..1000 {
+                interval.tick().await;
+                record_received(4000);
+            }
+            Ok(Some(()))
+        };
+        let timeout = Duration::from_secs(2);
+        let (schedule, last_error) = (Schedule::new(timeout, 10 * timeout), Default::default());
+        let call = client.call_with_failover(schedule, &last_error, receive_endlessly);
+        let result = tokio::time::timeout(5 * timeout, call).await;
+        assert!(result.expect("a call with a timeout of 2 s still runs after 10 s").is_err());
+    }
 }

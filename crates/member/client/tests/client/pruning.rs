@@ -230,6 +230,15 @@ async fn pruned_lane_is_read_from_the_own_validator_while_another_is_silent() {
 }
 
 #[tokio::test]
+#[ignore = "known failure: the silent validator may alone keep the lane, so the read waits for it"]
+async fn pruned_lane_is_reported_before_the_timeout_while_a_validator_is_silent() {
+    let client = start_pruned_ledger(Behaviour::Paused).await;
+    let result = tokio::time::timeout(Duration::from_secs(10), read_lane(&client)).await;
+    let error = result.expect("the read waits for its timeout").err();
+    assert!(matches!(error, Some(ClientError::Pruned(_))), "got {error:?}");
+}
+
+#[tokio::test]
 async fn lane_that_only_a_paused_validator_keeps_is_read_once_it_resumes() {
     let client = start_pruned_ledger(Behaviour::Honest).await;
     let mut urls = Vec::from_iter(client.endpoints().iter().map(Endpoint::url));

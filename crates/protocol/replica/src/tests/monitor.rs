@@ -209,6 +209,14 @@ fn l4_two_trials_are_prompt_and_later_ones_back_off_until_they_are_forgotten() {
 }
 
 #[test]
+#[ignore = "known failure: after two trials, the backoff keeps a slow leader for 64 s and then 300 s"]
+fn l4_each_of_four_slow_leaders_in_a_row_gets_a_complaint_within_ten_seconds() {
+    let mut fixture = Fixture::create_idle();
+    let delays_ms: Vec<_> = (0..4).map(|_| fixture.run_term(900).unwrap().0).collect();
+    assert!(delays_ms.iter().all(|&delay_ms| delay_ms <= 10_000), "delays_ms is {delays_ms:?}");
+}
+
+#[test]
 fn l4_backoff_excuses_no_overdue_batches_and_no_missing_certificate() {
     let mut fixture = Fixture::create_idle();
     (0..5).for_each(|_| _ = fixture.run_term(900).unwrap());

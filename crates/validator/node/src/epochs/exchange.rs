@@ -355,9 +355,11 @@ fn encode_offer(seals: &[CertifiedSeal]) -> Vec<u8> {
 
 #[cfg(test)]
 mod tests {
+    use silverbrook_mock_ledger::{Behaviour, start_ledger};
+    use silverbrook_storage::{Options, Storage};
     use silverbrook_types::*;
 
-    use super::{OFFER_PREFIX, encode_offer};
+    use super::{Membership, OFFER_PREFIX, encode_offer};
 
     #[test]
     fn seal_with_the_approvals_of_500_members_is_offered() {
@@ -375,5 +377,24 @@ mod tests {
             seal: Seal { changes, ..Seal::default() }.into(),
         };
         assert!(encode_offer(&[seal]) != OFFER_PREFIX, "the seal is not offered");
+    }
+
+    #[tokio::test]
+    #[ignore = "known failure: each offer replaces the previous one before it is verified"]
+    async fn false_offer_does_not_displace_a_valid_seal() {
+        let (ledger, ..) = start_ledger([Behaviour::Honest; 4]).await;
+        let valid_offer = encode_offer(&[ledger.retire_keys([0, 1])]);
+        let false_offer = [OFFER_PREFIX, b"junk"].concat();
+        for offers in [&[&valid_offer][..], &[&valid_offer, &false_offer]] {
+            let epochs = EpochHistory::new(ledger.genesis.clone()).unwrap();
+            let directory = tempfile::tempdir().unwrap();
+            let (storage, _) =
+                Storage::open(directory.path(), epochs.genesis_root(), Options::default()).unwrap();
+            let membership = Membership::new(epochs, Default::default());
+            offers.iter().for_each(|offer| drop(membership.answer_query(&storage, offer)));
+            offers.iter().for_each(|_| membership.append_offered_seals());
+            let epoch = membership.epochs.get_latest().epoch();
+            assert_eq!(epoch, Epoch(1), "the epoch after {} offers", offers.len());
+        }
     }
 }

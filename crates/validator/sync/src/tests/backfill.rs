@@ -199,6 +199,19 @@ fn peer_that_was_connected_is_awaited_for_longer_than_its_link_can_pause() {
 }
 
 #[test]
+#[ignore = "known failure: each supplied height restarts the wait of 2 minutes"]
+fn peer_that_supplies_one_height_in_100_seconds_is_not_awaited_for_an_hour() {
+    let (started_at, peer_count) = (Instant::now(), 3);
+    let mut wait = PeerWait::new(started_at);
+    let is_awaited_throughout = (0..3600).all(|seconds| {
+        let now = started_at + Duration::from_secs(seconds);
+        let gaps = std::iter::once(Height(1 + seconds / 100)..PRUNED_END).collect();
+        wait.count_awaited_peers(now, gaps, peer_count, peer_count) == peer_count
+    });
+    assert!(!is_awaited_throughout, "the slow peer still delays readiness after 3,600 s");
+}
+
+#[test]
 fn validator_that_starts_below_a_gap_serves_and_completes_its_later_heights() {
     let source = Source::generate(250, None);
     let (_directory, storage) = open_storage(&source.epochs);

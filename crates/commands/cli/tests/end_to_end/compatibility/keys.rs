@@ -142,3 +142,26 @@ fn key_with_which_release_1_opened_an_account_opens_no_other() {
         result["results"][0]["account"].is_u64()
     });
 }
+
+#[test]
+#[ignore = "known failure: it gets 410 until the member rotates its transfer key"]
+fn new_key_without_a_text_reference_pays_on_a_ledger_of_release_1() {
+    let (_machine, Fixtures { workspace, .. }) = (lock_machine(), Fixtures::copy());
+    let _devnet = workspace.start_devnet("--accounts-file accounts.csv");
+    let (_process, caller) = start_gateway(&workspace, RESTART);
+    let body = json!({ "transfers": [{ "from": 0, "to": 2, "amount": "4" }] });
+    let result = caller.post_json("/v1/transfers", "never-used", body);
+    assert_eq!(result["results"][0]["status"], "applied", "{result}");
+}
+
+#[test]
+#[ignore = "known failure: the record names no token, so every other token gets 409"]
+fn key_that_the_preview_paid_under_a_daily_limit_is_new_for_another_token() {
+    let (_machine, Fixtures { workspace, .. }) = (lock_machine(), Fixtures::copy_version(2));
+    let _devnet = workspace.start_devnet("--accounts-file accounts.csv");
+    let (_process, other) = start_gateway(&workspace, &format!("{RESTART} --tokens tokens.toml"));
+    other.wait_until_ready();
+    let body = json!({ "transfers": [{ "from": 0, "to": 1, "amount": "1" }] });
+    let result = other.post_json("/v1/transfers", "trade-1", body);
+    assert_eq!(result["results"][0]["status"], "applied", "{result}");
+}

@@ -6,11 +6,13 @@ use std::net::TcpStream;
 use reqwest::blocking::Client;
 use rustix::process::Signal;
 use serde_json::{Value, json};
+use silverbrook_types::KeyDigest;
 
 use super::restart_evidence::{halt_ledger, restart_without_seals, start_with_backup};
 use super::restart_feeds::{restart_ledger, submit_transfers_past};
 use super::{CLUSTER, Load, apply_change, rotate_key, submit_transfer};
 use crate::harness::{Devnet, Process, Workspace, lock_machine, wait_until};
+use crate::reads::requests::{RequestSender, create_payment, create_request};
 
 const MIRROR: &str = "mirror --data-dir mirror --listen 127.0.0.1:0 --archive-interval 1";
 const RESUME: &str = " --state-dir verified";
@@ -348,4 +350,24 @@ fn mirror_equals_the_honest_validators_although_one_lies() {
         mirror = Mirror::start(&workspace, AS_MEMBER);
     }
     mirror.check_answers(&devnet, submit_transfer(&workspace, 0, ""));
+}
+
+#[test]
+#[ignore = "known failure: a mirror applies only the validators' rule, and keeps no log of keys"]
+fn mirror_detects_a_key_that_paid_twice() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let devnet = workspace.start_devnet("--accounts 8");
+    let mut mirror = Mirror::start(&workspace, AS_MEMBER);
+    let (sender, mut height) = (RequestSender::new(&workspace, &devnet, 0), 0);
+    for _ in 0..2 {
+        let call = create_payment(Some(KeyDigest::compute("test", &0)), "INV-1");
+        height = sender.send_request(0, &create_request(call, height, 110_000)).unwrap().unwrap();
+    }
+    let http = Client::builder().no_proxy().tls_certs_only([]).build().unwrap();
+    let url = format!("{}/v1/accounts/0?min_height={height}&wait_ms=500", mirror.url);
+    wait_until("the mirror exits or serves the second payment", || {
+        !mirror.process.is_running() || http.get(&url).send().is_ok_and(|it| it.status() == 200)
+    });
+    let log = mirror.process.read_log();
+    assert!(log.contains("idempotency key"), "the repeat at height {height} is unreported: {log}");
 }

@@ -21,6 +21,7 @@ mod restart_gateways;
 pub mod restart_key_changes;
 mod restart_keys;
 mod restart_library;
+mod restart_limits;
 mod restart_proposals;
 mod restart_timelines;
 mod revocation;

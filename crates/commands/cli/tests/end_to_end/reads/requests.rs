@@ -103,6 +103,27 @@ fn search_finds_a_number_that_was_sent_as_text_and_an_audit_finds_a_key_that_pai
 }
 
 #[test]
+#[ignore = "known failure: the log of keys omits the keys of rows"]
+fn audit_finds_a_row_key_that_paid_twice() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let devnet = workspace.start_devnet("--accounts 8");
+    let (sender, mut height) = (RequestSender::new(&workspace, &devnet, 0), 0);
+    for _ in 0..2 {
+        let call = create_payment(Some(KeyDigest::compute("test", &0)), "INV-1");
+        let Request { key, expiry_ms, .. } = create_request(call.clone(), height, 110_000);
+        let salt = Salt(rand::random());
+        let request = Request::from_calls(key, expiry_ms, Lane::Rows, Height(height), salt, [call]);
+        height = sender.send_request(0, &request).unwrap().unwrap();
+    }
+    export_archive(&workspace, height, "archive");
+    let root = devnet.get_genesis_root();
+    let verify = format!(
+        "history verify --genesis-root {root} --genesis-file net/genesis.json --archive archive"
+    );
+    workspace.expect_error(1, &verify, &format!("at height {height} repeats an idempotency key"));
+}
+
+#[test]
 fn reused_id_does_not_execute_through_a_validator_that_missed_its_first_use() {
     check_reused_id(|_, _, _| {});
 }

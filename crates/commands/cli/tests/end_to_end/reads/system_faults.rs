@@ -9,7 +9,7 @@ use crate::epochs::CLUSTER;
 use crate::harness::{BINARY, Devnet, Process, Workspace, lock_machine, wait_until};
 use crate::system_faults::start_wrapped_validators;
 
-const LATER: &str = "env LD_PRELOAD=/usr/$LIB/faketime/libfaketimeMT.so.1 FAKETIME=+2d \
+pub(super) const LATER: &str = "env LD_PRELOAD=/usr/$LIB/faketime/libfaketimeMT.so.1 FAKETIME=+2d \
                      FAKETIME_DONT_FAKE_MONOTONIC=1";
 
 fn run_wrapped(workspace: &Workspace, wrapper: &str, arguments: &str) -> Value {
@@ -18,7 +18,7 @@ fn run_wrapped(workspace: &Workspace, wrapper: &str, arguments: &str) -> Value {
 }
 
 /// Its validators prune their history once they run under `LATER`.
-fn start_pruning_devnet(workspace: &Workspace) -> Devnet {
+pub(super) fn start_pruning_devnet(workspace: &Workspace) -> Devnet {
     let settings = [
         "snapshot_interval_heights=1",
         "archive_dir='archives'",
@@ -30,19 +30,24 @@ fn start_pruning_devnet(workspace: &Workspace) -> Devnet {
     workspace.start_devnet(&format!("--accounts 8 {settings}"))
 }
 
-fn apply_wrapped_change(workspace: &Workspace, wrapper: &str, actions: &str) {
+pub(super) fn apply_wrapped_change(workspace: &Workspace, wrapper: &str, actions: &str) {
     let propose = format!("change propose --cluster net --output change.json {actions}");
     run_wrapped(workspace, wrapper, &propose);
     run_wrapped(workspace, wrapper, &format!("change apply change.json {CLUSTER}"));
 }
 
 /// Returns the height of the opening.
-fn open_wrapped_account(workspace: &Workspace, wrapper: &str, member: u16, key: &str) -> Value {
+pub(super) fn open_wrapped_account(
+    workspace: &Workspace,
+    wrapper: &str,
+    member: u16,
+    key: &str,
+) -> Value {
     let command = format!("open-account {CLUSTER} --member {member} --key {key}");
     run_wrapped(workspace, wrapper, &command)["height"].clone()
 }
 
-fn wait_until_pruned(devnet: &Devnet, index: usize, height: &Value) {
+pub(super) fn wait_until_pruned(devnet: &Devnet, index: usize, height: &Value) {
     let http = reqwest::blocking::Client::builder().no_proxy().build().unwrap();
     let url = format!("{}/v1/headers?from={height}", devnet.get_field(index, "api_url"));
     wait_until(&format!("validator {index} has pruned height {height}"), || {
@@ -166,7 +171,7 @@ fn reader_with_a_fast_clock_lists_a_live_grant() {
 }
 
 /// Pauses the validators meanwhile, so that none supplies another.
-fn delete_all_replaced_quotas(workspace: &Workspace, validators: &mut [Process; 4]) {
+pub(super) fn delete_all_replaced_quotas(workspace: &Workspace, validators: &mut [Process; 4]) {
     for index in 0..4 {
         // The read waits until the validator has applied the last seal.
         run_wrapped(
