@@ -167,16 +167,19 @@ fn payments_test_detects_a_second_payment_a_false_result_and_a_lost_height() {
     assert_eq!(promises, ["PaidOnce", "TrueResult", "HistoryKept"]);
 }
 
-/// Each member's first gateway has a lower daily limit than was set, and its second a higher one.
+/// Every gateway has the daily limit `LIMIT` instead of the one that was set.
 const FAULTY_LIMITS: &str = r#"#!/usr/bin/env bash
 if [[ $1 == gateway ]]; then
-  [[ $PWD == *-0 ]] && limit=100 || limit=900
-  sed "s/\"400\"/\"$limit\"/" ../tokens.toml >tokens.toml
+  sed "s/\"400\"/\"LIMIT\"/" ../tokens.toml >tokens.toml
 fi
 exec "BINARY" "${@/#..\/tokens.toml/tokens.toml}"
 "#;
 
 #[test]
 fn payments_test_detects_a_false_refusal_and_an_exceeded_limit() {
-    assert_eq!(list_broken_promises(FAULTY_LIMITS, "--faults"), ["FinalRefusal", "LimitKept"]);
+    // One run cannot have both faults, because a refusal under the lower limit binds every gateway.
+    for (limit, expected) in [("100", "FinalRefusal"), ("900", "LimitKept")] {
+        let script = FAULTY_LIMITS.replace("LIMIT", limit);
+        assert_eq!(list_broken_promises(&script, "--faults"), [expected]);
+    }
 }
