@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use silverbrook_runs::{Index, Ledger, LedgerTime};
+use silverbrook_runs::{Index, Ledger, LedgerTime, PaymentFile, SavedIds, compare_saved_ids};
 use silverbrook_submitter::IdempotencyKey;
-use silverbrook_types::{Call, Height, encode};
+use silverbrook_types::{Call, Height, Lane, encode};
 use tokio::time::sleep;
 
 use crate::host::{Host, create_call, format_file};
@@ -160,5 +160,38 @@ async fn generated_name_is_refused_with_or_without_quotes_once_the_other_form_ha
         let host = Host::new();
         host.expect_rows(first, "0,3,5,Rent", Ok(1)).await;
         host.expect_rows(&format!("{second} --repeat"), "0,3,5,Rent", Err("names a run")).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+#[ignore = "known failure: a repeat reads the keys of programs only for its first four rows, so it pays the fifth again"]
+async fn run_is_refused_under_the_key_of_a_program_that_paid_any_of_its_rows() {
+    for row_index in 0..5 {
+        let (host, key) = (Host::new(), "rent".parse::<IdempotencyKey>().unwrap());
+        let call = Call { key: Some(key.compute_digest()), ..create_call(0, 3, 5, "Rent") };
+        host.ledger.execute_keyless_call(call);
+        let mut rows = vec!["0,4,1,Fee 1", "0,5,2,Fee 2", "0,6,3,Fee 3", "0,7,4,Fee 4"];
+        rows.insert(row_index, "0,3,5,Rent");
+        let result = host.submit_file("rent --repeat", &format_file(&rows.join("\n"))).await;
+        assert_eq!(host.ledger.get_balance(3), 5, "row_index {row_index}: {result:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+#[ignore = "known failure: a new index lacks the ids of a pruned call, so a gateway answers its retry with 504"]
+async fn saved_file_with_ids_is_recognized_by_a_new_index_after_pruning() {
+    let (host, text) = (Host::new(), format_file("0,3,5,INV-5,invoice_5"));
+    assert!(host.post_file(&text, &|_| true).await);
+    let ledger = &host.ledger;
+    let page = ledger.read_lane(Lane::Keys, Height(0), Duration::ZERO).await.unwrap();
+    let call = ledger.find_key(page.links[0].entries[0].calls[0].key).unwrap();
+    let file = PaymentFile::parse(text.as_bytes(), Default::default()).unwrap();
+    sleep(2 * DAY).await;
+    for is_pruned in [false, true] {
+        if is_pruned {
+            ledger.prune_history(DAY);
+        }
+        let ids = compare_saved_ids(ledger, &Host::connect(ledger).index, &file, &call).await;
+        assert_eq!(ids.unwrap(), SavedIds::Equal, "is_pruned {is_pruned}");
     }
 }

@@ -194,6 +194,13 @@ impl MockLedger {
         state.keys.clear();
     }
 
+    /// The feed of the heights of release 1 has only applied transfers.
+    pub fn remove_rejected_feed_entries(&self) {
+        let feed = &mut self.state.borrow_mut().feed;
+        feed.iter_mut().for_each(|link| link.entries.retain(|entry| entry.outcome.is_payment()));
+        feed.retain(|link| !link.entries.is_empty());
+    }
+
     /// Makes the runs so far those of format 4, whose headers end before the digest of the file.
     pub fn upgrade_from_format_4(&self) {
         let mut state = self.state.borrow_mut();

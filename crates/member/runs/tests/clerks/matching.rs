@@ -212,3 +212,14 @@ async fn reference_matches_what_a_file_makes_of_it_but_no_other_command() {
         assert!(file.send_transfer(&call, Some("k")).await.unwrap_err().contains("resembles"));
     }
 }
+
+#[tokio::test(start_paused = true)]
+#[ignore = "known failure: a total row that also sums `from` and `to` is paid as a transfer"]
+async fn total_row_that_sums_the_account_columns_is_not_paid() {
+    for total_row in [",,12", "1,7,12"] {
+        let host = Host::new();
+        let text = format!("from,to,amount\n0,3,5\n1,4,7\n{total_row}\n");
+        let result = host.submit_file("a", &text).await;
+        assert_eq!(host.ledger.get_balance(7), 0, "total_row {total_row}: {result:?}");
+    }
+}

@@ -1,12 +1,12 @@
-//! An index of format 4 lacks the keyed payments without a reference.
+//! An index of format 4 lacks the keyed payments without a reference, and the ledger lacks the runs of release 1.
 
 use std::path::Path;
 
-use silverbrook_runs::{Index, LedgerTime};
+use silverbrook_runs::{Index, Ledger, LedgerTime, SavedCall};
 use silverbrook_types::{Height, encode};
 use tokio::time::sleep;
 
-use crate::host::Host;
+use crate::host::{Host, create_call, format_file};
 use crate::ledger::{DAY, MockLedger};
 
 /// A host whose index of format 4 has read the whole ledger, and stored none of its payments.
@@ -42,4 +42,51 @@ async fn pruned_keyed_payment_stops_only_a_row_that_its_amount_could_match() {
     host.expect_rows("a", "0,3,6,,fee_1", Ok(1)).await;
     sleep(64 * DAY).await;
     host.expect_rows("b", "0,3,5", Ok(1)).await;
+}
+
+#[tokio::test(start_paused = true)]
+#[ignore = "known failure: format 4 did not store a keyed transfer without a reference, so after pruning its key pays again as a name"]
+async fn run_is_refused_under_the_key_of_a_pruned_transfer_that_format_4_did_not_store() {
+    for is_pruned in [false, true] {
+        // With this seed, the ledger has rules version 1.
+        let (ledger, directory) = (MockLedger::new(2, None), tempfile::tempdir().unwrap());
+        let call = create_call(0, 3, 5, "");
+        assert_eq!(Host::connect(&ledger).send_transfer(&call, Some("rent")).await, Ok(true));
+        let host = upgrade_host(&ledger, directory.path());
+        sleep(2 * DAY).await;
+        if is_pruned {
+            ledger.prune_history(DAY);
+        }
+        let result = host.submit_file("rent --repeat", &format_file("0,3,5")).await;
+        assert_eq!(ledger.get_balance(3), 5, "is_pruned {is_pruned}: {result:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+#[ignore = "known failure: a run of release 1 is recognized by its first request, which is in no feed if it paid nothing"]
+async fn run_of_release_1_whose_first_request_was_rejected_is_not_paid_again_on_another_host() {
+    // Account 2 is empty, so its transfer is rejected.
+    for first_payer in [0, 2] {
+        let (host, mut journal) = (Host::new(), Vec::new());
+        let ledger = &host.ledger;
+        for call in [create_call(first_payer, 3, 5, ""), create_call(0, 4, 7, "")] {
+            ledger.execute_keyless_call(call);
+            let page = ledger.read_feed(ledger.get_height().previous(), None).await.unwrap();
+            let (link, entry) = (&page.links[0], &page.links[0].entries[0]);
+            let (request_id, outcomes) = (entry.request.id, vec![entry.outcome]);
+            let saved = SavedCall { time: link.into(), first_index: 0, request_id, outcomes };
+            journal.push((saved, vec![entry.transfer]));
+        }
+        ledger.upgrade_from_release_1();
+        ledger.remove_rejected_feed_entries();
+        host.index.import_journal(&journal).unwrap();
+
+        let text = format_file(&format!("{first_payer},3,5\n0,4,7"));
+        let refusal = host.submit_file("", &text).await.unwrap_err();
+        let name = &refusal[refusal.find("run-").expect(&refusal)..][..20];
+        let command = format!("{name} --repeat --allow-partial");
+        assert_eq!(host.submit_file(&command, &text).await.unwrap().0, 0);
+        let result = Host::connect(ledger).submit_file(&command, &text).await;
+        assert_eq!(ledger.get_balance(4), 7, "first_payer {first_payer}: {result:?}");
+    }
 }

@@ -4,6 +4,7 @@
 pub mod model;
 mod retries;
 pub mod table;
+mod unchecked_answers;
 
 use std::fs;
 use std::sync::Arc;

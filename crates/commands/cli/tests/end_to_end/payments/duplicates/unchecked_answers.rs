@@ -1,0 +1,50 @@
+//! Answers that are given without the payment check, after `submit` has paid an invoice as the run `rent`.
+
+use crate::gateway::runs::{expect_refusal, start_ready_gateway};
+use crate::gateway::tokens::add_token;
+use crate::harness::{Devnet, Workspace, lock_machine};
+use crate::payments::{INVOICE, SUBMIT, start_devnet};
+
+const USED_NAME: [&str; 2] = ["request_conflict", "names a run"];
+
+fn start_devnet_with_paid_run(workspace: &Workspace) -> Devnet {
+    let devnet = start_devnet(workspace);
+    workspace.expect_json(0, &format!("{SUBMIT} --key rent"));
+    devnet
+}
+
+#[test]
+#[ignore = "known failure: a look-up reads only the lane `keys`, so it answers 404 for the name of a paid run"]
+fn lookup_does_not_report_the_name_of_a_paid_run_as_unpaid() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let _devnet = start_devnet_with_paid_run(&workspace);
+    let (_gateway, caller) = start_ready_gateway(&workspace, "data", "");
+    expect_refusal(&caller, "rent", "", INVOICE, USED_NAME);
+    let response = caller.get_json("/v1/submissions/rent");
+    assert_ne!(response["status"], 404, "{response}");
+}
+
+#[test]
+#[ignore = "known failure: a token's refusal precedes the check of names, so its 403 calls the name of a paid run unpaid"]
+fn token_refusal_does_not_report_the_name_of_a_paid_run_as_unpaid() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let _devnet = start_devnet_with_paid_run(&workspace);
+    let tokens = ["high --max-call-amount 650", "low --max-call-amount 649"]
+        .map(|arguments| add_token(&workspace, arguments));
+    let (_gateway, mut caller) = start_ready_gateway(&workspace, "data", "--tokens tokens.toml");
+    for token in tokens {
+        caller.token = token;
+        expect_refusal(&caller, "rent", "", INVOICE, USED_NAME);
+    }
+}
+
+#[test]
+#[ignore = "known failure: `transfer --dry-run` skips the payment check, so it predicts a payment that is refused"]
+fn dry_run_does_not_predict_a_transfer_that_is_refused_as_a_duplicate() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let _devnet = start_devnet_with_paid_run(&workspace);
+    let transfer = "transfer --cluster net --from 0 --to 1 --amount 650 --reference INV-18";
+    workspace.expect_error(2, transfer, "resembles an earlier payment");
+    let output = workspace.run_command(&format!("{transfer} --dry-run"));
+    assert_ne!(output.code, 0, "{}", output.stdout);
+}

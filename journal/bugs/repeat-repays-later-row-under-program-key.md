@@ -1,0 +1,9 @@
+# A repeat pays a later row again under a program's key
+
+**Found** by the model that wrote [the payment check](../one-payment-check.md), as a limit of it. A test on the mock ledger then reproduced it. `/v1/transfers` had paid the fifth row under the key `rent`, and `submit --key rent --repeat` paid it again. As any of the first four rows, it was not paid again.
+
+**Cause.** No index has the keys of programs. `find_program_call` reads only those of the payments that equal the file's first four rows, to bound its reads.
+
+**Open.** A cache of all keys was rejected, because a host's first `submit` would read every key of the member.
+
+**Test:** the marked `coverage::run_is_refused_under_the_key_of_a_program_that_paid_any_of_its_rows`.
