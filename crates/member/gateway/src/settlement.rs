@@ -50,7 +50,7 @@ pub struct PredictedResult {
 /// Predict transfers, and name every one that would fail
 ///
 /// It takes the body of `/v1/transfers`, needs no idempotency key, and changes nothing. It gets the error
-/// that the call would get for its `deadline`, the token's limits, or a frozen member.
+/// that the call would get for its `deadline`, the token's limits, or a frozen member. A read-only token may use it.
 #[utoipa::path(post, path = DRY_RUN_PATH, params(WaitQuery), request_body = TransferList,
     responses((status = OK, description = "The prediction", body = DryRun), ProblemResponse))]
 pub async fn predict_transfers(
@@ -65,6 +65,7 @@ pub async fn predict_transfers(
     list.check_references()?;
     let (deadline, mut call) = (list.deadline, Call::from(list));
     let (zero_legs, key) = (ZeroLegs::remove_from(&mut call), generate_key());
+    let token = token.create_paying_copy();
     let mut access = KeyAccess::new(&gateway, &token, &key, convert_wait(query.wait_ms));
     access.deadline = deadline;
     access.check_dry_run(&call).await?;

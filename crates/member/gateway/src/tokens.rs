@@ -291,6 +291,11 @@ impl Token {
         Self::new(name, Permissions::default())
     }
 
+    /// This token as if it could pay, for a prediction that a read-only token may ask for too.
+    pub fn create_paying_copy(&self) -> Arc<Self> {
+        Self::new(&self.name, Permissions { read_only: false, ..self.permissions.clone() })
+    }
+
     pub fn is_read_only(&self) -> bool {
         self.permissions.read_only
     }

@@ -83,6 +83,7 @@ fn dry_run_gets_the_refusal_of_the_real_call_and_writes_nothing() {
         assert_eq!(predict(caller, create_body(0, 1, 10))["code"], "limit_exceeded");
         expect_refusal(caller, "key", "dry_run=true", FILE, ["limit_exceeded", "limit of 9"]);
     }
+    assert_eq!(predict(&reader, create_body(0, 1, 9))["would_apply"], true);
     expect_refusal(&reader, "key", "dry_run=true", FILE, ["forbidden", "read-only"]);
     assert_deadline_passed(&predict(&owner, create_timed_body(1, deadline)));
     let query = format!("dry_run=true&deadline={deadline}");
