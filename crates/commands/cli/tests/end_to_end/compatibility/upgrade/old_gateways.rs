@@ -60,7 +60,12 @@ fn keys_of_an_earlier_gateway_execute_once_through_upgrades_in_random_order() {
             Uuid::now_v7().simple().to_string(),
         ];
         let texts = [r#""quoted""#, r"CORP\desk", r#""a\\b""#, "k,k"].map(str::to_owned);
-        pay_keys(&old, &mut calls, texts.into_iter().chain(uuids));
+        // From 0.5.0 on, a gateway refuses a new key with a backslash.
+        let mut version = start_old_release(&run.workspace, "--version");
+        version.wait_for_exit();
+        let accepts_backslash = !version.read_log().contains(" 0.5.");
+        let texts = texts.into_iter().filter(|text| accepts_backslash || !text.contains('\\'));
+        pay_keys(&old, &mut calls, texts.chain(uuids));
 
         let mut stored = StoredStates::default();
         if seed % 2 == 0 {

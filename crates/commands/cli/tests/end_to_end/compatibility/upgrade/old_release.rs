@@ -116,7 +116,7 @@ fn ledger_that_is_upgraded_under_load_passes_the_seal_and_uses_a_grant() {
             manifest["validators"][index]["api_url"].as_str().unwrap(),
         );
     }
-    apply_change(&run.workspace, "--rules-version 2");
+    apply_change(&run.workspace, "--rules-version 3");
     let lock = give_grant(&run.workspace, 1, true);
     expect_debit(&run.workspace, 1, None, "account_locked");
     expect_debit(&run.workspace, 1, Some(&lock), "applied");
