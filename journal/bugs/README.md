@@ -521,3 +521,10 @@ Each entry has one bug: its trigger, its cause and the fix. An entry describes t
 - [An approver protected only one account after an earlier range](tops-second-restart-overlaps-by-one.md)
 - [A second restart gave an account's number to another member](tops-second-restart-reuses-account.md)
 - [A time repair shortened existing locks](tops-time-repair-shortens-lock.md)
+- [An index of format 3 or 4 lets a run pay a pruned transfer's key again](format-4-index-repays-pruned-key-as-name.md)
+- [A gateway reports the name of a paid run as unpaid](gateway-reports-paid-run-name-as-unpaid.md)
+- [A run of release 1 whose first request paid nothing is paid again on another host](release-1-run-with-rejected-first-request-repaid.md)
+- [A repeat pays a later row again under a program's key](repeat-repays-later-row-under-program-key.md)
+- [The retry of a saved file with ids gets 504 after pruning](saved-run-with-pruned-ids-gets-504.md)
+- [A total row that also sums the account columns is paid](total-row-with-summed-accounts-is-paid.md)
+- [`transfer --dry-run` predicts a payment that the command refuses](transfer-dry-run-skips-payment-check.md)

@@ -7,3 +7,5 @@
 **Fix.** The window's start is computed in Unix time, from the earlier of the ledger's and the host's time, and converted back to a timestamp.
 
 **Test:** `epochs::time_repair_payments::file_that_was_paid_before_a_time_repair_is_refused_after_it`.
+
+A second model-made tester found it independently, as `tops-time-repair-ends-amount-window`.
