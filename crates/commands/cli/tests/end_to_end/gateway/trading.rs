@@ -72,8 +72,8 @@ fn statement_and_feed_pages_have_no_gap_or_repeat_while_the_ledger_grows() {
     workspace.write_file("accounts.csv", ACCOUNTS);
     let _devnet = workspace.start_devnet("--accounts-file accounts.csv");
     let (_process, caller) = start_gateway(&workspace, CREATE);
-    post_references(&caller, 0..10);
-    post_references(&caller, 10..23);
+    post_references(&caller, 1..11);
+    post_references(&caller, 11..24);
     let parse_references = |page: &Value| {
         let references =
             page["entries"].as_array().unwrap().iter().map(|entry| &entry["reference"]);
@@ -85,7 +85,7 @@ fn statement_and_feed_pages_have_no_gap_or_repeat_while_the_ledger_grows() {
     let to_height = caller.get_json("/v1/accounts/1")["height"].take();
     let statement = format!("/v1/accounts/1/statement?limit=4&to_height={to_height}");
     let (mut page, feed_page) = (caller.get_json(&statement), caller.get_json("/v1/feed?limit=7"));
-    post_references(&caller, 23..30);
+    post_references(&caller, 24..31);
     let csv = String::from_utf8(caller.get_bytes(&format!("{statement}&format=csv"))).unwrap();
     let balances = csv.lines().filter_map(|line| line.split(',').nth(8));
     assert_eq!(balances.collect_vec(), ["balance", "1", "2", "3", "4"]);
@@ -94,12 +94,12 @@ fn statement_and_feed_pages_have_no_gap_or_repeat_while_the_ledger_grows() {
         page = caller.get_json(&format!("{statement}&cursor={cursor}"));
         references.extend(parse_references(&page));
     }
-    assert_eq!(references, (0..23).collect_vec());
+    assert_eq!(references, (1..24).collect_vec());
     assert_eq!((&page["opening_balance"], &page["closing_balance"]), (&json!("0"), &json!("23")));
 
     workspace.expect_json(
         0,
-        "transfer --cluster net --from 2 --to 0 --amount 1 --reference 30 --timeout 300",
+        "transfer --cluster net --from 2 --to 0 --amount 1 --reference 31 --timeout 300",
     );
     let last_height = caller.post_transfers("rejected", create_body(0, 99, 1))["height"].as_u64();
     let (mut page, mut entries) = (feed_page, Vec::new());
@@ -113,7 +113,7 @@ fn statement_and_feed_pages_have_no_gap_or_repeat_while_the_ledger_grows() {
             page["next_cursor"].as_str().unwrap()
         ));
     }
-    assert_eq!(parse_references(&json!({ "entries": entries })), (0..=30).chain([0]).collect_vec());
+    assert_eq!(parse_references(&json!({ "entries": entries })), (1..=31).chain([0]).collect_vec());
     assert_eq!(
         (&entries[30]["is_incoming"], &entries[30]["is_outgoing"]),
         (&json!(true), &json!(false))
