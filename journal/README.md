@@ -137,6 +137,7 @@ time. The current rules and figures are in [docs/](../docs), and [bugs/](bugs/RE
 - [Bursts, control cycles and settlements](peak-loads.md)
 - [Superseded runs of release 2](release-2-runs.md)
 - [Comparison with HotStuff](hotstuff-comparison.md)
+- [What the fixes of format 6 cost](cost-of-format-6.md)
 
 ## Tests and model-made reviews
 
