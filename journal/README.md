@@ -13,6 +13,7 @@ time. The current rules and figures are in [docs/](../docs), and [bugs/](bugs/RE
 - [A cheap change of leader, and a backoff that faulty leaders cannot use](change-of-leader.md)
 - [What a leader's timers allow for](allowances.md)
 - [Certificates with gaps, and batches that do not arrive](certificate-gaps.md)
+- [Why P8's delay and gate G2 cannot both hold on hosts that pause](delay-and-honest-leaders.md)
 - [Defences that feed an overload](overload-feedback.md)
 - [Rules version 2](rules-version-2.md)
 - [Grants without a new circuit](grants.md)

@@ -16,5 +16,7 @@ scripts/measure-devnet --validators 4 --accounts 2000000 -- --rate 30000 --durat
 The new figures lie within the old ones' range. An earlier series of four pairs kept only the validators' mean time from submission to saving:
 139, 302, 143 and 190 ms before, against 139, 138, 151 and 138. The two slow runs had CPU steal.
 
-Not measured: the gateway, the commands, grants, and more than four validators. The replica's two changes, to a follower's queue and to readiness after a sync,
-were not simulated with 400 validators. [Negative answers](negative-answers.md), [the payment check](one-payment-check.md) and [last copies](last-copies.md) give their own costs.
+The replica has two changes, to a follower's queue and to readiness after a sync. With 400 simulated validators, `case crash junk-proofs colluding --steal 100 --duration 20 --seeds 4 --library-clients`
+prints identical results before and after them: a settled p99 of 1.23 to 1.36, 1.25 to 1.92 and 1.28 to 1.71 s, and no honest leader replaced.
+
+Not measured: the gateway, the commands, grants, and more than four real validators. [Negative answers](negative-answers.md), [the payment check](one-payment-check.md) and [last copies](last-copies.md) give their own costs.

@@ -242,3 +242,8 @@ What does the release itself achieve? The settlement, 300,000/s for 2 minutes an
 The row for 8 sites follows. The full small bed runs last, alternately with d8d52e02. In the seventh table, small validators were still running an aggregation job from before the load, so the load now starts 80 s after the validators.
 
 [The release's figures](release-figures.md) answer it.
+
+## The ninth question
+
+The last full table has only the means of the slowest 1%, who lost most at the two ends, and no profile. What do the clients, a voter and the leader compute among 400 validators, and which step
+holds the slowest transfers and the worst member today? The linger, the forwards and the frames all grow with the number of validators, so a quarter of the bed cannot show it. One run of 45 s on the small bed, with `perf` on a few hosts for 8 s.
