@@ -5,6 +5,7 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use crossbeam_channel::{Receiver, Sender, select_biased};
@@ -16,7 +17,8 @@ use silverbrook_replica::ProofSystem;
 use silverbrook_storage::Storage;
 use silverbrook_sync::{
     AttestationSchedule, Client, MAX_REQUEST_BYTES, Message, PeerWait, QuotaRepair,
-    RESPONSE_QUEUE_CAPACITY, Request, RequestQueue, Response, SyncError, Transport, answer_request,
+    RESPONSE_QUEUE_CAPACITY, Request, RequestQueue, Response, SyncError, Synced, Transport,
+    answer_request,
 };
 use silverbrook_types::{FinalityCertificate, FinalityHeader, Height, ValidatorIndex, encode};
 use tokio::runtime::Handle;
@@ -64,7 +66,10 @@ pub(crate) struct Handles {
     pub started_at: Instant,
 }
 
-pub(crate) struct StateSyncHandle(Sender<()>);
+pub(crate) struct StateSyncHandle {
+    signals: Sender<()>,
+    is_running: Arc<AtomicBool>,
+}
 
 /// What the task that reads the lane shares with the serving and the fetching thread.
 struct Shared {
@@ -74,6 +79,7 @@ struct Shared {
     /// How many responses each peer owes. Any other is dropped before it is decoded.
     expected_responses: Mutex<HashMap<ValidatorIndex, u8>>,
     responses: Receiver<(ValidatorIndex, Response)>,
+    is_running: Arc<AtomicBool>,
 }
 
 impl StateSyncHandle {
@@ -91,7 +97,9 @@ impl StateSyncHandle {
             requests: Mutex::new(RequestQueue::new(handles.started_at)),
             expected_responses: Mutex::default(),
             responses,
+            is_running: Arc::default(),
         });
+        let is_running = shared.is_running.clone();
         let supervisor = &handles.supervisor;
         let route = shared.clone().route_frames(inbox, request_sender, response_sender);
         supervisor.spawn_task("sync router", runtime, route);
@@ -102,12 +110,18 @@ impl StateSyncHandle {
         })?;
         let fetch = move || shared.run_client(&sync_signals, &runtime);
         supervisor.spawn_thread("sync_client", Priority::Serving, fetch)?;
-        Ok(Self(sync_sender))
+        Ok(Self { signals: sync_sender, is_running })
     }
 
     /// Starts one attempt, unless one is running. The replica asks again while it is behind.
     pub fn request_sync(&self) {
-        self.0.try_send(()).ok();
+        self.signals.try_send(()).ok();
+    }
+
+    /// Whether a sync is downloading heights above the finalized one. It is false for the rebuilt replica.
+    #[expect(dead_code)]
+    pub fn is_running(&self) -> bool {
+        self.is_running.load(Ordering::Relaxed)
     }
 }
 
@@ -283,11 +297,17 @@ impl Shared {
 
     fn wait_for_rebuild(&self, height: Height, runtime: &Handle) -> Result<(), SyncError> {
         let mut heads = self.handles.finalized_head.subscribe();
-        let wait = async {
-            tokio::time::timeout(REBUILD_TIMEOUT, heads.wait_for(|head| head.height >= height))
-                .await
-                .is_ok()
-        };
+        self.wait_for_state(height, heads.wait_for(|head| head.height >= height), runtime)
+    }
+
+    /// `reached` completes once a state is at `height`.
+    fn wait_for_state(
+        &self,
+        height: Height,
+        reached: impl Future,
+        runtime: &Handle,
+    ) -> Result<(), SyncError> {
+        let wait = async { tokio::time::timeout(REBUILD_TIMEOUT, reached).await.is_ok() };
         match runtime.block_on(self.handles.supervisor.run_until_stop(wait)) {
             Some(true) => Ok(()),
             Some(false) => {
@@ -298,17 +318,28 @@ impl Shared {
     }
 
     fn sync_state(&self, retry_factor: u32, runtime: &Handle) -> Result<(), SyncError> {
-        let Handles { read_store, storage, .. } = &*self.handles;
+        let Handles { read_store, storage, finalized_head, .. } = &*self.handles;
         let started_at = Instant::now();
+        // Below the snapshot of an earlier sync, storage may lack the batches that follow the read store.
+        let (own_height, mut heights) =
+            (finalized_head.borrow().height, read_store.request_updates().subscribe());
+        self.wait_for_state(own_height, heights.wait_for(|&it| it >= own_height), runtime)?;
+        drop(heights);
         let get_own_state = || {
             read_store
                 .read()
                 .map(|own| (own.state.clone(), own.grants.clone(), own.certificate.statement))
         };
-        let offer =
-            self.run_with_client(retry_factor, |client| client.sync_state(get_own_state))?;
-        let Some(offer) = offer else { return Ok(()) };
+        let set_running = |is_running| self.is_running.store(is_running, Ordering::Relaxed);
+        let sync = |client: &Client| client.sync_state(get_own_state, || set_running(true));
+        let synced = self.run_with_client(retry_factor, sync);
+        set_running(false);
+        let Some(Synced { offer, state }) = synced? else { return Ok(()) };
         let height = offer.certificate.statement.height;
+        if let Some((state, grants, _)) = state {
+            (read_store.set_synced_state(state, grants, offer.certificate.clone()))
+                .map_err(|error| SyncError::Contradiction(error.to_string()))?;
+        }
         if storage.get_finalized_height() < height {
             self.handles.driver.send(Input::Rebuild);
         }

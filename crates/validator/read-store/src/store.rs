@@ -56,6 +56,8 @@ pub struct ReadStore {
     /// `None` after a failed update, so that no read returns an unchecked state.
     current: RwLock<Option<CertifiedState>>,
     height: watch::Sender<Height>,
+    /// The result of a state sync, until the finalized head has reached it.
+    synced: Mutex<Option<CertifiedState>>,
     last_read_at: Mutex<Option<Instant>>,
     /// Signals a read that may have found batches deferred.
     first_read: Notify,
@@ -90,6 +92,7 @@ impl ReadStore {
         Self {
             height: watch::Sender::new(current.height()),
             current: RwLock::new(Some(current)),
+            synced: Mutex::default(),
             last_read_at: Mutex::default(),
             first_read: Notify::new(),
             snapshot_request: Notify::new(),
@@ -129,6 +132,23 @@ impl ReadStore {
     /// Has a snapshot written now, unless one is being written.
     pub fn request_snapshot(&self) {
         self.snapshot_request.notify_one();
+    }
+
+    /// Saves loading and hashing the snapshot of a state sync. Call it before the finalized head moves.
+    pub fn set_synced_state(
+        &self,
+        state: State,
+        grants: GrantTable,
+        certificate: FinalityCertificate,
+    ) -> Result<(), NodeError> {
+        let synced = CertifiedState::from_state(state, grants, certificate);
+        synced.check_roots().map(|()| *self.synced.lock() = Some(synced))
+    }
+
+    /// Drops the state of [`Self::set_synced_state`] if the store has reached its height without it.
+    fn drop_passed_state(&self) {
+        let height = self.get_applied_height();
+        self.synced.lock().take_if(|synced| synced.height() <= height);
     }
 
     fn has_readers(&self) -> bool {
@@ -238,11 +258,15 @@ impl CertifiedState {
         let Snapshot { height, accounts, quotas, grants } = snapshot;
         let state = State::new(accounts, quotas)
             .map_err(|error| NodeError::State { height, reason: error.to_string() })?;
+        Ok(Self::from_state(state, grants, certificate))
+    }
+
+    fn from_state(state: State, grants: GrantTable, certificate: FinalityCertificate) -> Self {
         let snapshot_header = certificate.statement;
         let max_offset =
             count_snapshot_operations(state.account_count()) - MIN_FIRST_SNAPSHOT_OPERATIONS;
         let operations_since_snapshot = rand::random_range(0..max_offset);
-        Ok(Self { state, grants, certificate, snapshot_header, operations_since_snapshot })
+        Self { state, grants, certificate, snapshot_header, operations_since_snapshot }
     }
 
     /// Applies consecutive `batches`, and hashes the tree once.
@@ -345,6 +369,7 @@ pub fn run_applier(
             }
             None => deferred.apply_batches(handles)?,
         }
+        read_store.drop_passed_state();
         if Arc::strong_count(&snapshot_token) == 1 {
             start_snapshot_if_due(handles, snapshot_token.clone(), is_snapshot_requested)?;
         }
@@ -396,14 +421,15 @@ fn catch_up(handles: &Handles, height: Height) -> Result<(), NodeError> {
         return Ok(());
     }
     let is_useful = |snapshot: &Height| (height.next()..=target).contains(snapshot);
+    let synced = read_store.synced.lock().take_if(|synced| is_useful(&synced.height()));
     let newest = storage.list_snapshots()?.into_iter().filter(is_useful).max();
+    let newest = newest.filter(|&newest| synced.as_ref().is_none_or(|it| it.height() < newest));
     let caught_up = match newest.map(|height| storage.read_snapshot(height)).transpose()?.flatten()
     {
         None => {
-            let Some(copy) = read_store.read().map(|current| current.clone()) else {
-                return Ok(());
-            };
-            copy.replay_history(storage, target)?
+            let copy_current = || read_store.read().map(|current| current.clone());
+            let Some(base) = synced.or_else(copy_current) else { return Ok(()) };
+            base.replay_history(storage, target)?
         }
         snapshot => CertifiedState::restore(genesis_files, epochs, storage, snapshot, target)?,
     };

@@ -22,7 +22,7 @@ mod tests;
 
 pub use archivists::{AttestationSchedule, MIN_ARCHIVISTS, count_required_holders};
 pub use backfill::PeerWait;
-pub use client::Client;
+pub use client::{Client, Synced};
 pub use protocol::{
     MAX_REQUEST_BYTES, Message, RESPONSE_QUEUE_CAPACITY, Request, Response, SyncError, Transport,
 };

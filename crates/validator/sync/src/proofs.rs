@@ -5,7 +5,6 @@ use std::time::Instant;
 
 use rand::seq::IndexedRandom;
 use silverbrook_replica::{ProofSystem, VerifiedHistory};
-use silverbrook_storage::StorageError;
 use silverbrook_types::{FinalizedBatch, SignedProof};
 
 use super::client::{Client, PEER_SAMPLE_SIZE};
@@ -22,12 +21,7 @@ impl Client<'_> {
             && let Some(heights) = self.storage.list_missing_proofs().pop()
         {
             let height = heights.end.previous();
-            let finalized = match self.storage.read_batch(height) {
-                Err(StorageError::Missing { .. } | StorageError::Pruned { .. }) => {
-                    return Err(SyncError::MissingBatch(height));
-                }
-                result => result?,
-            };
+            let finalized = self.read_stored_batch(height)?;
             self.storage.install_proof(height, &*self.fetch_proof(system, &finalized)?)?;
         }
         Ok(())

@@ -150,7 +150,8 @@ impl Download {
         {
             return Progress::Incomplete;
         }
-        let state = State::new(std::mem::take(&mut self.accounts), chunk.quotas);
+        let accounts = std::mem::take(&mut self.accounts);
+        let state = client.verification_pool.install(|| State::new(accounts, chunk.quotas));
         match (state, GrantTable::from_grants(&self.grants)) {
             (Ok(state), Some(grants))
                 if state.root() == self.header.state_root

@@ -175,7 +175,8 @@ impl Source {
     fn sync(&self, storage: &Storage, peers: &[Behaviour]) -> Result<Option<Offer>, SyncError> {
         let genesis = self.epochs.get_genesis_certificate().statement;
         let get_own_state = || Some((self.genesis_state.clone(), Default::default(), genesis));
-        self.run_client(storage, peers, |client| client.sync_state(get_own_state))
+        let synced = self.run_client(storage, peers, |it| it.sync_state(get_own_state, || {}))?;
+        Ok(synced.map(|synced| synced.offer))
     }
 
     /// Checks that `storage` now starts at the aggregate with its accounts and its whole window.
@@ -496,7 +497,6 @@ fn offered_quotas_are_accepted_only_with_the_certified_state_root() {
 
 /// The read store is still at genesis while it loads the snapshot of an earlier sync.
 #[test]
-#[ignore = "known failure: the sync starts at the read store's height"]
 fn sync_fetches_no_height_that_storage_holds() {
     const OWN_HEIGHT: usize = 280;
     let source = Source::generate(250, None);
@@ -510,4 +510,72 @@ fn sync_fetches_no_height_that_storage_holds() {
     };
     source.sync(&storage, &[check_height; 3]).unwrap();
     source.check_synced(&storage);
+}
+
+#[test]
+fn validator_inside_the_window_fetches_no_snapshot() {
+    let source = Source::generate(250, None);
+    let (_directory, storage) = open_storage(&source.epochs);
+    storage.append(&source.records[..WINDOW_BOUNDARY as usize]).unwrap();
+    let check_kind: Behaviour = |_, response| {
+        assert!(!matches!(response, Response::Chunk { .. }), "a snapshot was fetched");
+        Some(response)
+    };
+    source.sync(&storage, &[check_kind; 3]).unwrap();
+    source.check_synced(&storage);
+}
+
+/// Makes the first pass long, and advances the aggregate to `LAST_HEIGHT` during it.
+const ADVANCING: Behaviour = |source, response| {
+    let root = source.get_certificate(LAST_HEIGHT).statement.state_root;
+    if matches!(response, Response::Batches { first_height: Height(WINDOW_BOUNDARY), .. }) {
+        source.storage.write_aggregate(Height(LAST_HEIGHT), &root.0).unwrap();
+        std::thread::sleep(Duration::from_secs(1));
+    }
+    Some(response)
+};
+
+#[test]
+fn long_sync_ends_at_the_aggregate_that_peers_have_reached_meanwhile() {
+    let source = Source::generate(250, None);
+    let (_directory, storage) = open_storage(&source.epochs);
+    let sync = |client: &Client| client.sync_state(|| None, || {});
+    let synced = source.run_client(&storage, &[ADVANCING], sync).unwrap().unwrap();
+    let certificate = source.get_certificate(LAST_HEIGHT);
+    assert_eq!(synced.offer.certificate, certificate);
+    assert_eq!(synced.state.unwrap().0.root(), certificate.statement.state_root);
+    assert_eq!(storage.recover().unwrap().state.finalized, Some(certificate));
+}
+
+#[test]
+fn failure_of_a_later_pass_keeps_the_earlier_one() {
+    let source = Source::generate(250, None);
+    let (_directory, storage) = open_storage(&source.epochs);
+    let withholding: Behaviour = |source, response| match response {
+        Response::Batches { first_height, .. } if first_height.0 > AGGREGATE_HEIGHT => None,
+        response => ADVANCING(source, response),
+    };
+    let offer = source.sync(&storage, &[withholding]).unwrap().unwrap();
+    assert_eq!(offer.certificate, source.get_certificate(AGGREGATE_HEIGHT));
+    source.check_synced(&storage);
+}
+
+#[test]
+fn later_pass_installs_no_history_that_mints_a_credit() {
+    let source = Source::generate(250, Some(295));
+    let (_directory, storage) = open_storage(&source.epochs);
+    assert!(matches!(source.sync(&storage, &[ADVANCING]), Err(SyncError::Contradiction(_))));
+    source.check_synced(&storage);
+}
+
+#[test]
+fn false_aggregate_of_the_best_height_is_not_selected() {
+    let source = Source::generate(250, None);
+    let forging: Behaviour = |_, response| edit_offer(response, |offer| offer.aggregate.clear());
+    let (_, aggregate) = source.storage.read_aggregate().unwrap().unwrap();
+    for _ in 0..4 {
+        let (_directory, storage) = open_storage(&source.epochs);
+        let offer = source.sync(&storage, &[forging, forging, HONEST, forging, forging]).unwrap();
+        assert_eq!(offer.unwrap().aggregate, aggregate);
+    }
 }
