@@ -99,7 +99,7 @@ fn votes_and_certificates_per_batch_are_at_most_ten_per_validator_and_a_constant
         scenario.prover.proof_bytes = 64;
         let report = run_scenario(&scenario).unwrap();
         assert!(report.batch_count >= 20, "{report}");
-        let expected = 2 * u64::from(validator_count - 1)..=10 * u64::from(validator_count) + 800;
+        let expected = 2 * u64::from(validator_count - 1)..=10 * u64::from(validator_count) + 400;
         assert!(expected.contains(&report.count_votes_per_batch()), "{report}");
     }
 }
