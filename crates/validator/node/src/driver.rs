@@ -145,6 +145,7 @@ impl<'a> Driver<'a> {
         let mut next_status = Instant::now();
         let mut poll_limiter = PollLimiter::new(Instant::now());
         let mut backlog_timer = BacklogTimer::default();
+        let mut drained_at = Instant::now();
         while !handles.supervisor.is_stopping() {
             for input in inputs.try_iter().take(inputs.len()) {
                 self.handle_input(input);
@@ -178,6 +179,10 @@ impl<'a> Driver<'a> {
             if (1..MAX_BURST_EVENTS).contains(&event_count) {
                 poll_limiter.record_poll(Instant::now());
             }
+            if is_polling && event_count < MAX_BURST_EVENTS {
+                drained_at = Instant::now();
+            }
+            self.replica.set_inbox_delay_ms(drained_at.elapsed().as_millis() as u64);
             if handles.driver.take_heartbeat_request() {
                 let now = self.get_time();
                 self.replica.handle_heartbeat_request(now);
@@ -398,7 +403,11 @@ impl<'a> Driver<'a> {
         let mut status = self.replica.get_status();
         status.is_ready &= status.finalized_height >= self.stored_height;
         self.handles.driver.publish_peers(self.replica.peers());
-        let is_warming_up = !self.workers.prover.is_warm() && self.replica.is_in_prover_pool();
+        let (prover, is_on_standby) = (&self.workers.prover, self.replica.is_on_standby());
+        if !is_on_standby {
+            prover.cancel_warm_up();
+        }
+        let is_warming_up = is_on_standby && !prover.is_warm() && self.replica.is_in_prover_pool();
         let mut view = self.handles.replica_view.write();
         self.published_ordered_height = status.ordered_height;
         view.ready_epoch = status.is_ready.then(|| self.replica.epoch()).or(view.ready_epoch);

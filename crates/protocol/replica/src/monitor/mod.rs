@@ -100,6 +100,8 @@ pub struct Observation {
     pub awaited_sequence: Option<u64>,
     /// The time by which the current tick is late.
     pub tick_delay_ms: u64,
+    /// The time for which received messages have been waiting without a break.
+    pub inbox_delay_ms: u64,
     /// The response delay of the slowest validator of the fastest quorum.
     pub quorum_delay_ms: u64,
 }
@@ -242,6 +244,9 @@ impl LeaderMonitor {
             (self.term.is_link_suspected, self.term.link_check) = Default::default();
             return None;
         }
+        // One tick may check several times.
+        let tick_delay_ms = observation.tick_delay_ms.min(elapsed_ms);
+        self.term.link_check.record_own_delays(tick_delay_ms, observation.inbox_delay_ms);
         // After a start, a pause or a partition, the provers may be cold and there is a backlog.
         let resumed_ms = (self.health.restarted_ms() + settings.leader_timeout_ms)
             .max(self.progress.term_start_ms());

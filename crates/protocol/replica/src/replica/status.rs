@@ -114,6 +114,13 @@ impl Replica {
         self.can_prove() && self.gossip.is_in_prover_pool()
     }
 
+    /// Rule V1: whether a warm prover is of use, apart from passing delays. It is not at the leader of a
+    /// large committee, nor once the profiles of faster peers have arrived after a start.
+    pub fn is_on_standby(&self) -> bool {
+        self.gossip.is_in_prover_pool()
+            && self.leader.as_ref().is_none_or(|leader| leader.may_prove())
+    }
+
     pub fn get_leader(&self) -> ValidatorIndex {
         self.shared.consensus.get_leader(0)
     }

@@ -294,7 +294,6 @@ fn l6_leader_resigns_only_if_nearly_no_peer_answers_and_the_peers_hear_each_othe
 }
 
 #[test]
-#[ignore = "known failure: a reply that waits for the leader's own thread counts as lost"]
 fn l6_leader_whose_own_ticks_are_late_does_not_blame_its_link() {
     let mut fixture = Fixture::create_idle();
     let mut results = ProbeResults { sample_size: 32, ..ProbeResults::default() };
@@ -306,6 +305,28 @@ fn l6_leader_whose_own_ticks_are_late_does_not_blame_its_link() {
         fixture.monitor.check_leader(fixture.now, &SETTINGS, &fixture.observation);
         let action = fixture.monitor.check_link(fixture.now, &SETTINGS, results);
         assert_ne!(action, Some(LinkAction::Resign));
+    }
+}
+
+#[test]
+fn l6_leader_blames_its_link_only_once_its_own_delays_have_ended() {
+    // Many short delays of its ticks, or a backlog of messages beside timely ticks.
+    for (tick_delay_ms, inbox_delay_ms, is_excused) in
+        [(20, 0, true), (0, 200, true), (10, 100, false)]
+    {
+        let mut fixture = Fixture::create_idle();
+        let mut results = ProbeResults { sample_size: 32, ..ProbeResults::default() };
+        fixture.monitor.append_batch(fixture.now, Height(1), 0);
+        let busy = Observation { tick_delay_ms, inbox_delay_ms, ..fixture.observation };
+        let resigned_index = (0..200).find(|&index| {
+            fixture.now.monotonic_ms += 30;
+            results.status_count += 100;
+            let observation = if index < 100 { busy } else { fixture.observation };
+            fixture.monitor.check_leader(fixture.now, &SETTINGS, &observation);
+            fixture.monitor.check_link(fixture.now, &SETTINGS, results) == Some(LinkAction::Resign)
+        });
+        let expected = if is_excused { 100..130 } else { 0..40 };
+        assert!(expected.contains(&resigned_index.unwrap()), "{resigned_index:?}");
     }
 }
 

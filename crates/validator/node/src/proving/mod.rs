@@ -122,6 +122,11 @@ impl ProverHandle {
         self.warm_up.is_finished()
     }
 
+    /// Ends a running warm-up, and the execution of batches that began with it.
+    pub fn cancel_warm_up(&self) {
+        self.warm_up.cancel();
+    }
+
     /// Drops `command` if the service is far behind. A backup prover then takes over.
     pub fn send(&self, command: ProverCommand) {
         let queued_count = self.commands.len();
@@ -169,7 +174,7 @@ impl Scheduler {
             if !has_more_work && self.running_count == 0 {
                 self.rehash_if_due();
             }
-            if self.last_task_at.elapsed() >= IDLE_TIMEOUT {
+            if self.last_task_at.elapsed() >= IDLE_TIMEOUT || self.warm_up.is_cancelled() {
                 self.state_copy = None;
                 self.idle_pools.clear();
                 self.warm_up.reset();

@@ -1,8 +1,8 @@
 //! Builds a prover's keys and maps its working memory before its first proof.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 
+use parking_lot::Mutex;
 use rayon::ThreadPool;
 use silverbrook_selector::{Circuit, SizeClass};
 
@@ -15,38 +15,65 @@ const FULL_SIZE_ACCOUNT_COUNT: usize = 500_000;
 /// The prefault leaves one part in this many of the memory available.
 const RESERVE_DIVISOR: u64 = 4;
 
-/// Whether the working memory is mapped, or a proof is mapping it.
 #[derive(Clone, Default)]
-pub(super) struct WarmUp(Arc<AtomicBool>);
+pub(super) struct WarmUp(Arc<Mutex<Phase>>);
+
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+enum Phase {
+    #[default]
+    Cold,
+    Running,
+    Cancelled,
+    /// The working memory is mapped, or a proof is mapping it.
+    Finished,
+}
 
 impl WarmUp {
-    /// Works on `pool`, until it is done, memory is low or [`Self::finish`] is called.
+    /// Works on `pool`, until it is done, memory is low, or [`Self::finish`] or [`Self::cancel`] is called.
     pub fn start(&self, circuit: Circuit, account_count: usize, pool: &ThreadPool) {
         let byte_count = compute_byte_count(circuit, pool.current_num_threads(), account_count);
         let warm_up = self.clone();
+        *self.0.lock() = Phase::Running;
         pool.spawn(move || {
+            let is_running = || *warm_up.0.lock() == Phase::Running;
             let classes =
                 SizeClass::ALL.into_iter().filter(|&class| class <= SizeClass::LARGEST_CHOSEN);
-            for class in classes.take_while(|_| !warm_up.is_finished()) {
+            for class in classes.take_while(|_| is_running()) {
                 circuit.build_proving_key(class);
             }
-            prefault_memory(byte_count, || warm_up.is_finished() || is_memory_low());
-            warm_up.finish();
+            prefault_memory(byte_count, || !is_running() || is_memory_low());
+            warm_up.end_running(Phase::Finished);
         });
     }
 
     /// Call before a proof, which must not wait for the rest of the prefault.
     pub fn finish(&self) {
-        self.0.store(true, Ordering::Relaxed);
+        *self.0.lock() = Phase::Finished;
     }
 
     pub fn is_finished(&self) -> bool {
-        self.0.load(Ordering::Relaxed)
+        *self.0.lock() == Phase::Finished
     }
 
-    /// Call when the working memory is released.
+    /// Affects only a running warm-up.
+    pub fn cancel(&self) {
+        self.end_running(Phase::Cancelled);
+    }
+
+    pub fn is_cancelled(&self) -> bool {
+        *self.0.lock() == Phase::Cancelled
+    }
+
+    /// Call when the working memory is released, or after a cancellation.
     pub fn reset(&self) {
-        self.0.store(false, Ordering::Relaxed);
+        *self.0.lock() = Phase::Cold;
+    }
+
+    fn end_running(&self, next: Phase) {
+        let mut phase = self.0.lock();
+        if *phase == Phase::Running {
+            *phase = next;
+        }
     }
 }
 
@@ -67,9 +94,25 @@ fn is_memory_low() -> bool {
 
 #[cfg(test)]
 mod tests {
-    use std::sync::atomic::AtomicUsize;
+    use std::sync::atomic::{AtomicUsize, Ordering};
 
     use super::*;
+
+    #[test]
+    fn cancelled_warm_up_ends_cold_and_a_finished_one_stays_warm() {
+        let (warm_up, pool) =
+            (WarmUp::default(), rayon::ThreadPoolBuilder::new().num_threads(1).build().unwrap());
+        // The pool's only thread starts the job after this closure.
+        pool.install(|| {
+            warm_up.start(Circuit::V2, 0, &pool);
+            warm_up.cancel();
+        });
+        pool.install(|| while rayon::yield_now() == Some(rayon::Yield::Executed) {});
+        assert!(warm_up.is_cancelled());
+        warm_up.finish();
+        warm_up.cancel();
+        assert!(warm_up.is_finished());
+    }
 
     /// This test program has the system's allocator, whose addresses do not ascend as mimalloc's do.
     #[test]
