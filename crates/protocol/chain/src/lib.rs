@@ -256,6 +256,19 @@ impl BatchStore {
         self.get_last_of(self.chain.len())
     }
 
+    /// At least the height of every batch that this validator's votes can have made final. The chain's tip alone is
+    /// not: a proposal can revert it below the certified tip, and after a start the store may lack that tip.
+    pub fn get_promised_height(&self) -> Height {
+        let (certified, tip_height) = (self.anchors.certified, self.get_tip().height);
+        if self.is_in_chain(certified) {
+            return tip_height;
+        }
+        let persisted = self.detached.values().filter(|entry| entry.is_persisted);
+        let highest =
+            self.detached.get(&certified).or_else(|| persisted.max_by_key(|it| it.batch.height));
+        highest.map_or(tip_height, |entry| entry.batch.height.max(tip_height))
+    }
+
     pub fn get_tip_timestamp_ms(&self) -> u64 {
         self.chain.back().map_or(self.root.timestamp_ms, |entry| entry.batch.timestamp_ms)
     }
