@@ -247,3 +247,49 @@ The row for 8 sites follows. The full small bed runs last, alternately with d8d5
 
 The last full table has only the means of the slowest 1%, who lost most at the two ends, and no profile. What do the clients, a voter and the leader compute among 400 validators, and which step
 holds the slowest transfers and the worst member today? The linger, the forwards and the frames all grow with the number of validators, so a quarter of the bed cannot show it. One run of 45 s on the small bed, with `perf` on a few hosts for 8 s.
+
+### Ninth table: commit f703c747
+
+One run on AVX-512 hosts, measured from second 8, whose replay agreed. A 4-vCPU host lost a median of 0.10 vCPU to steal, the 90th percentile 0.8 and the worst 1.9. The leader had 2 vCPUs in an inner site.
+**p50 was 231 ms and p99 322, or 1.7 times the limit of 190. The worst member's p99 was 712 ms.**
+
+**This run has a flaw.** The delays between the sites were set 5 s after the validators had started, so all four sites had adopted one label, and labels never part again. Shards then crossed the wide area twice:
+the leader's own site had a batch after 52 ms, and the farthest after 34. So the broadcast steps are too long here, and a later run must not count their fall as a gain.
+
+| Step, ms | Typical | Slowest 1% | Limit |
+| --- | --- | --- | --- |
+| Until its validator has it | 17 | 28 | 26 |
+| Until the cut | 38 | 80 | 70 |
+| Executing and proving | 58 | 70 | 30 |
+| Until a quorum has verified the proof | 61 | 69 | 23 |
+| Until it has signed | 3 | 3 | 3 |
+| Until the first certificate | 31 | 31 | 32 |
+| Until the client has verified the receipt | 21 | **122** | 8 |
+
+| ms from the cut, as the median over heights (and p99) | Half | 90% | Last |
+| --- | --- | --- | --- |
+| Has the batch | 53 (65) | 81 (95) | 210 (561) |
+| Has its QC | 105 (120) | 121 (143) | 498 (891) |
+| Has verified its proof | 113 (150) | 135 (181) | 560 (1,196) |
+| Has its finality certificate | 165 (198) | 175 (212) | 553 (956) |
+| Has finalized it | 172 (206) | 195 (238) | 765 (1,470) |
+
+| A voter's ms per batch, of 35 | Median | 90% | Worst |
+| --- | --- | --- | --- |
+| Computing: the replica thread | 8.3 | 9.5 | 10.8 |
+| Computing: jobs | 7.4 | 9.1 | 11.5 |
+| Sending and receiving: the peer threads | 3.0 | 3.5 | 4.3 |
+| Runnable, waiting for a core: those threads | 15 | 37 | 80 |
+| On disk: the voting log and the history | 12 | 28 | 43 |
+
+| The member's validator lost, vCPUs of 4 | Share of the transfers | Share of the slowest 1% | p99, ms |
+| --- | --- | --- | --- |
+| Under 0.3 | 68% | 13% | 291 |
+| 0.3 to 1 | 25% | 16% | 315 |
+| Over 1 | 7% | **71%** | 479 to 603 |
+
+- **The tail is the member's own starved validator,** although the client also asks a second one. Those transfers lost 140 ms after the first certificate, and 50 before the cut.
+- **The load hosts were 72% idle,** so the 99 ms before the validator in the release's table were their steal.
+- **A voter's replica thread computes more than its jobs.** Its largest symbols are BLS arithmetic and the table of ordered request ids. The jobs' largest is the decompression of Ed25519 points.
+
+So the work goes first to the client's way around a slow validator, and then to a voter's CPU time, which decides how many validators a given steal starves.
