@@ -3,9 +3,10 @@
 use std::pin::Pin;
 use std::sync::Arc;
 
-use silverbrook_client::{Batcher, BatcherConfig, Client, ClientError, Completion, RequestSigner};
+use silverbrook_client::{
+    Batcher, BatcherConfig, Client, ClientError, Completion, RequestSigner, SendWindow,
+};
 use silverbrook_types::Operation;
-use tokio::sync::Semaphore;
 
 /// Bound on the transfers of one member and millisecond that enter the batcher together.
 const MAX_GROUP_LENGTH: usize = 64;
@@ -20,8 +21,7 @@ pub enum MemberSender {
         client: Client,
         signer: Arc<RequestSigner>,
         config: BatcherConfig,
-        /// One for each request in flight, shared by all members.
-        permits: Arc<Semaphore>,
+        window: SendWindow,
     },
 }
 
@@ -42,16 +42,18 @@ impl MemberSender {
             Self::Batched(batcher) => {
                 Ok(Box::pin(batcher.enqueue_operations(operations)?.wait_for_completion()))
             }
-            Self::Unbatched { client, signer, config, permits } => {
+            Self::Unbatched { client, signer, config, window } => {
                 let operations = signer.check_operations(operations)?;
                 let (client, signer, config) = (client.clone(), signer.clone(), *config);
-                let permits = permits.clone();
+                let queued = window.enqueue_request(&operations)?;
                 Ok(Box::pin(async move {
-                    let _permit = permits.acquire().await;
+                    let permit = queued.wait_for_permit(config.max_queue_delay).await?;
                     let request = signer.sign_request(operations, config.expiry);
                     let request = request.expect("the operations and the expiry are valid");
                     // Boxed, so that a task which waits for a permit stays small.
-                    Ok(Box::pin(client.submit_request(request, config.timeout)).await)
+                    let completion = Box::pin(client.submit_request(request, config.timeout)).await;
+                    permit.record_result(matches!(completion, Completion::Saved(_)));
+                    Ok(completion)
                 }))
             }
         }

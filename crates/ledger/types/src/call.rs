@@ -10,7 +10,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use silverbrook_crypto::define_bytes;
 
-use crate::limits::{MAX_ANNOTATION_BYTES, MAX_REQUEST_CALLS};
+use crate::limits::{
+    EXTENSION_BYTES_PER_COST, MAX_ANNOTATION_BYTES, MAX_REQUEST_CALLS, REQUEST_COST,
+};
 use crate::{
     Digest, Height, MemberIndex, Operation, Reference, Request, RequestError, RequestKey,
     TextReference, Transfer,
@@ -295,6 +297,13 @@ impl Request {
         extension_bytes.unwrap_or(0)
             + borsh::object_length(&self.fields).unwrap_or(0)
             + self.operations.iter().map(Operation::count_extension_bytes).sum::<usize>()
+    }
+
+    /// The share of a batch's capacity that the request takes, in operations.
+    pub fn compute_cost(&self) -> usize {
+        REQUEST_COST
+            + self.operations.len()
+            + self.count_extension_bytes() / EXTENSION_BYTES_PER_COST
     }
 }
 

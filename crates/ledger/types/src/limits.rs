@@ -64,6 +64,10 @@ pub const MAX_PROOF_BYTES: usize = 1 << 20;
 pub const MAX_REQUEST_BYTES: usize = 244 << 10;
 /// Bound on the encodings of a batch's request extensions, so that it fits in a peer message.
 pub const MAX_BATCH_EXTENSION_BYTES: usize = 768 << 10;
+/// The bytes of a request's extension that take as much of a batch as one operation.
+pub const EXTENSION_BYTES_PER_COST: usize = MAX_BATCH_EXTENSION_BYTES / MAX_BATCH_OPERATIONS;
+/// A request's envelope and signature cost as many bytes as this many transfers.
+pub const REQUEST_COST: usize = 4;
 /// Bound on the UTF-8 encoding of a text reference.
 pub const MAX_REFERENCE_BYTES: usize = 140;
 /// The further bound of rules version 1.

@@ -9,28 +9,30 @@ use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
 use silverbrook_hedging::MIN_HEDGE_DELAY;
+use silverbrook_types::Request;
 use silverbrook_types::limits::MAX_REQUEST_OPERATIONS;
 use tokio::time::Instant;
 
 use crate::get_unix_time_ms;
 
-/// Operation counts since the route was created.
+/// Costs since the route was created.
 #[derive(Default)]
 pub(crate) struct Backlog {
-    sent_count: AtomicU64,
-    completed_count: AtomicU64,
+    sent_cost: AtomicU64,
+    completed_cost: AtomicU64,
     completed_at: Mutex<Option<Instant>>,
     completed_unix_ms: AtomicU64,
-    /// Shared by the requests since the last completion. The next one sets it to `sent_count`.
+    /// Shared by the requests since the last completion. The next one sets it to `sent_cost`.
     burst_end: Mutex<Arc<OnceLock<u64>>>,
 }
 
 /// Dropping it completes the request.
 pub(crate) struct BacklogEntry {
     backlog: Arc<Backlog>,
-    /// The `sent_count` before this request.
+    /// The `sent_cost` before this request.
     offset: u64,
-    operation_count: u64,
+    cost: u64,
+    operation_count: usize,
     burst_end: Arc<OnceLock<u64>>,
 }
 
@@ -42,32 +44,32 @@ impl Backlog {
 }
 
 impl BacklogEntry {
-    pub fn new(backlog: &Arc<Backlog>, operation_count: usize) -> Self {
-        let operation_count = operation_count as u64;
-        let offset = backlog.sent_count.fetch_add(operation_count, Ordering::Relaxed);
+    pub fn new(backlog: &Arc<Backlog>, request: &Request) -> Self {
+        let (cost, operation_count) = (request.compute_cost() as u64, request.operations.len());
+        let offset = backlog.sent_cost.fetch_add(cost, Ordering::Relaxed);
         let burst_end = backlog.burst_end.lock().clone();
-        Self { backlog: backlog.clone(), offset, operation_count, burst_end }
+        Self { backlog: backlog.clone(), offset, cost, operation_count, burst_end }
     }
 
     pub fn count_operations(&self) -> usize {
-        self.operation_count as usize
+        self.operation_count
     }
 
     /// Later requests that complete first count too, so a validator cannot hold back one unnoticed.
-    pub fn count_operations_ahead(&self) -> u64 {
-        self.offset.saturating_sub(self.backlog.completed_count.load(Ordering::Relaxed))
+    pub fn sum_cost_ahead(&self) -> u64 {
+        self.offset.saturating_sub(self.backlog.completed_cost.load(Ordering::Relaxed))
     }
 
     pub fn is_queued(&self) -> bool {
-        let reordered_count = self.count_reordered_ahead().unwrap_or(0);
-        self.count_operations_ahead().max(reordered_count) >= MAX_REQUEST_OPERATIONS as u64
+        let reordered_cost = self.sum_reordered_ahead().unwrap_or(0);
+        self.sum_cost_ahead().max(reordered_cost) >= MAX_REQUEST_OPERATIONS as u64
     }
 
-    /// The operations ahead if this request arrived last of its burst. `None` without recent results.
-    fn count_reordered_ahead(&self) -> Option<u64> {
+    /// The cost ahead if this request arrived last of its burst. `None` without recent results.
+    fn sum_reordered_ahead(&self) -> Option<u64> {
         self.backlog.completed_at.lock().filter(|time| time.elapsed() < MIN_HEDGE_DELAY)?;
-        let completed_count = self.backlog.completed_count.load(Ordering::Relaxed);
-        self.burst_end.get()?.checked_sub(self.operation_count + completed_count)
+        let completed_cost = self.backlog.completed_cost.load(Ordering::Relaxed);
+        self.burst_end.get()?.checked_sub(self.cost + completed_cost)
     }
 
     /// No earlier than the time at which this request left the queue, or else the present.
@@ -80,9 +82,9 @@ impl BacklogEntry {
 impl Drop for BacklogEntry {
     fn drop(&mut self) {
         let burst_end = std::mem::take(&mut *self.backlog.burst_end.lock());
-        burst_end.get_or_init(|| self.backlog.sent_count.load(Ordering::Relaxed));
+        burst_end.get_or_init(|| self.backlog.sent_cost.load(Ordering::Relaxed));
         *self.backlog.completed_at.lock() = Some(Instant::now());
         self.backlog.completed_unix_ms.store(get_unix_time_ms(), Ordering::Relaxed);
-        self.backlog.completed_count.fetch_add(self.operation_count, Ordering::Relaxed);
+        self.backlog.completed_cost.fetch_add(self.cost, Ordering::Relaxed);
     }
 }

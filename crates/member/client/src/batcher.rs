@@ -1,7 +1,6 @@
 //! Packs one member's operations into requests.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use itertools::Itertools;
@@ -13,11 +12,8 @@ use tokio::time::{MissedTickBehavior, interval};
 
 use crate::grouping::{GroupReceiver, MAX_REQUESTS_IN_FLIGHT};
 use crate::signer::may_be_outdated;
-use crate::window::SendWindow;
+use crate::window::{QUEUE_SCAN_INTERVAL, QueuedCost, SendWindow};
 use crate::{Client, ClientError, Completion, DEFAULT_EXPIRY, RequestSigner, get_unix_time_ms};
-
-/// How often the queue is searched for entries that have waited too long, or passed their deadline.
-const QUEUE_SCAN_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Copy, Debug)]
 pub struct BatcherConfig {
@@ -31,9 +27,9 @@ pub struct BatcherConfig {
     /// Bound on operations that are queued or in flight. Each takes about 200 bytes.
     pub max_pending_operations: u32,
     /// Operations of [`Batcher::enqueue_operations`] that are still unsent after this time are refused.
-    /// An outage of the ledger counts for at most 2 s of it.
+    /// An outage of the ledger counts for at most 2 s of it. Under a lasting overload, 80% of it applies.
     pub max_queue_delay: Duration,
-    /// Whether [`Batcher::enqueue_operations`] fails as soon as half a [`SendWindow`] is unsent. That halves
+    /// Whether [`Batcher::enqueue_operations`] fails as soon as a whole [`SendWindow`] is unsent. That halves
     /// the wait of an accepted operation under overload. It is off because it also refuses during a large
     /// burst or an outage, which a long queue outlasts (journal/leader-load.md).
     pub sheds_load: bool,
@@ -54,8 +50,6 @@ pub struct Batcher {
     capacity: Arc<Semaphore>,
     config: BatcherConfig,
     window: SendWindow,
-    /// The operations that are in no request yet.
-    unsent_count: Arc<AtomicUsize>,
     runtime: Handle,
 }
 
@@ -65,8 +59,10 @@ pub struct Ticket(oneshot::Receiver<Result<Completion, ClientError>>);
 struct Entry {
     operations: Vec<Operation>,
     deadline_ms: Option<u64>,
-    /// The window's service time at which it was queued. `None` if its caller waits without a limit.
-    queued_at: Option<Duration>,
+    /// Present until the entry is in a request.
+    queued: Option<QueuedCost>,
+    /// False if its caller waits without a limit.
+    has_delay_limit: bool,
     result: oneshot::Sender<Result<Completion, ClientError>>,
     _capacity: OwnedSemaphorePermit,
 }
@@ -97,27 +93,17 @@ impl Batcher {
         signer: RequestSigner,
         mut config: BatcherConfig,
     ) -> Result<Self, ClientError> {
-        // Reports an invalid `config.expiry` here, so that signing in the task cannot fail.
+        // Reports an invalid `config.expiry` here, and not with each operation.
         signer.sign_request(vec![Operation::OpenAccount], config.expiry)?;
         let client = client.prefer_validator(ValidatorIndex(signer.member().0))?;
         let signer = Arc::new(signer);
         config.max_pending_operations =
             config.max_pending_operations.max(MAX_REQUEST_OPERATIONS as u32);
         let (queue, entries) = mpsc::unbounded_channel();
-        let (window, unsent_count) =
-            (SendWindow::with_slow_start(&client), Arc::<AtomicUsize>::default());
-        let flow = (window.clone(), unsent_count.clone());
-        tokio::spawn(send_requests(client, signer.clone(), config, flow, entries));
+        let window = SendWindow::with_slow_start(&client);
+        tokio::spawn(send_requests(client, signer.clone(), config, window.clone(), entries));
         let capacity = Arc::new(Semaphore::new(config.max_pending_operations as usize));
-        Ok(Self {
-            signer,
-            queue,
-            capacity,
-            config,
-            window,
-            unsent_count,
-            runtime: Handle::current(),
-        })
+        Ok(Self { signer, queue, capacity, config, window, runtime: Handle::current() })
     }
 
     pub fn member(&self) -> MemberIndex {
@@ -143,7 +129,7 @@ impl Batcher {
         let operations = self.signer.confirm_operations(operations).await?;
         let capacity = self.capacity.clone().acquire_many_owned(operations.len() as u32).await;
         let capacity = capacity.expect("the semaphore is never closed");
-        self.push_entry(operations, deadline_ms, None, capacity).wait_for_completion().await
+        self.push_entry(operations, deadline_ms, false, capacity).wait_for_completion().await
     }
 
     /// Like [`Self::submit_operations`], but returns at once, and fails if the queue is full. While the
@@ -155,25 +141,18 @@ impl Batcher {
             Err(ClientError::Request(error)) if may_be_outdated(&error) => false,
             result => result.map(|_| true)?,
         };
-        let limit = match self.config.sheds_load {
-            true => Some(self.window.get_size() / 2),
-            false => self.window.get_queue_limit(),
-        };
-        if let Some(limit) = limit.filter(|&it| self.unsent_count.load(Ordering::Relaxed) >= it) {
-            return Err(ClientError::QueueFull(limit));
-        }
+        self.window.check_queue(self.config.sheds_load.then(|| self.window.get_size()))?;
         let capacity = self.capacity.clone().try_acquire_many_owned(operations.len() as u32);
         let limit = self.config.max_pending_operations as usize;
         let capacity = capacity.map_err(|_| ClientError::QueueFull(limit))?;
-        let queued_at = Some(self.window.get_service_time());
         if is_checked {
-            return Ok(self.push_entry(operations, None, queued_at, capacity));
+            return Ok(self.push_entry(operations, None, true, capacity));
         }
         let (batcher, (result, ticket)) = (self.clone(), oneshot::channel());
         self.runtime.spawn(async move {
             _ = result.send(match batcher.signer.confirm_operations(operations).await {
                 Ok(operations) => {
-                    let ticket = batcher.push_entry(operations, None, queued_at, capacity);
+                    let ticket = batcher.push_entry(operations, None, true, capacity);
                     ticket.wait_for_completion().await
                 }
                 Err(error) => Err(error),
@@ -186,16 +165,17 @@ impl Batcher {
         &self,
         operations: Vec<Operation>,
         deadline_ms: Option<u64>,
-        queued_at: Option<Duration>,
+        has_delay_limit: bool,
         capacity: OwnedSemaphorePermit,
     ) -> Ticket {
         let (result, ticket) = oneshot::channel();
-        self.unsent_count.fetch_add(operations.len(), Ordering::Relaxed);
+        let queued = Some(self.window.enqueue_cost(operations.len()));
         // Sending fails only while the runtime shuts down.
         _ = self.queue.send(Entry {
             operations,
             deadline_ms,
-            queued_at,
+            queued,
+            has_delay_limit,
             result,
             _capacity: capacity,
         });
@@ -217,19 +197,21 @@ async fn send_requests(
     client: Client,
     signer: Arc<RequestSigner>,
     config: BatcherConfig,
-    (window, unsent_count): (SendWindow, Arc<AtomicUsize>),
+    window: SendWindow,
     queue: mpsc::UnboundedReceiver<Entry>,
 ) {
     let mut groups = GroupReceiver::new(queue, &client, config.linger);
     let request_permits = Arc::new(Semaphore::new(MAX_REQUESTS_IN_FLIGHT));
     let is_late = |entry: &Entry, now_ms| entry.deadline_ms.is_some_and(|time_ms| time_ms < now_ms);
-    let is_overdue = |entry: &Entry, now_ms, service_time: Duration| {
-        let delay = entry.queued_at.map(|time| service_time.saturating_sub(time));
-        delay > Some(config.max_queue_delay) || is_late(entry, now_ms)
+    let create_overdue_check = |now_ms| {
+        let get_remaining = window.create_delay_check(config.max_queue_delay);
+        move |entry: &Entry| {
+            let queued = entry.queued.as_ref().filter(|_| entry.has_delay_limit);
+            queued.is_some_and(|it| get_remaining(it).is_none()) || is_late(entry, now_ms)
+        }
     };
     // No request has these operations, so their result needs no evidence.
     let refuse_entry = |entry: Entry, now_ms| {
-        unsent_count.fetch_sub(entry.operations.len(), Ordering::Relaxed);
         let result = match is_late(&entry, now_ms) {
             true => Ok(Completion::Expired),
             false => Err(ClientError::QueueTimeout(config.max_queue_delay)),
@@ -248,8 +230,8 @@ async fn send_requests(
         let permit = tokio::select! {
             biased;
             _ = scans.tick() => {
-                let (now_ms, service_time) = (get_unix_time_ms(), window.get_service_time());
-                let overdue = groups.extract_entries(|it| is_overdue(it, now_ms, service_time));
+                let now_ms = get_unix_time_ms();
+                let overdue = groups.extract_entries(create_overdue_check(now_ms));
                 overdue.into_iter().for_each(|entry| refuse_entry(entry, now_ms));
                 // A scan that takes long must leave time for sending.
                 scans.reset();
@@ -259,36 +241,40 @@ async fn send_requests(
         };
         let in_flight_count = MAX_REQUESTS_IN_FLIGHT - request_permits.available_permits();
         let Some(mut entries) = groups.receive_group(in_flight_count).await else { return };
-        let (now_ms, service_time) = (get_unix_time_ms(), window.get_service_time());
-        let overdue = entries.extract_if(.., |entry| is_overdue(entry, now_ms, service_time));
+        let now_ms = get_unix_time_ms();
+        let is_overdue = create_overdue_check(now_ms);
+        let overdue = entries.extract_if(.., |entry| is_overdue(entry));
         overdue.for_each(|entry| refuse_entry(entry, now_ms));
         // A request expires as a whole, so it has only entries with one deadline.
         let lifetime_ms = config.expiry.as_millis() as u64;
         let get_deadline =
             |entry: &Entry| entry.deadline_ms.filter(|&it| it < now_ms + lifetime_ms);
-        for (deadline_ms, entries) in entries.into_iter().into_group_map_by(get_deadline) {
-            let operation_count = entries.iter().map(|entry| entry.operations.len()).sum();
-            unsent_count.fetch_sub(operation_count, Ordering::Relaxed);
-            // Results that the callers hold may be void, so they must not pay on top of them.
-            if let Some(height) = client.find_discarded_height() {
-                let error = ClientError::DiscardedHeight(height);
-                entries.into_iter().for_each(|entry| _ = entry.result.send(Err(error.clone())));
-                continue;
-            }
+        for (deadline_ms, mut entries) in entries.into_iter().into_group_map_by(get_deadline) {
+            entries.iter_mut().for_each(|entry| entry.queued = None);
             let calls = (entries.iter())
                 .map(|entry| Call { operations: entry.operations.clone(), ..Call::default() });
-            let request =
-                match deadline_ms.map(|it| client.epochs().get_clock().to_timestamp_ms(it)) {
-                    Some(expiry_ms) => signer.sign_calls(calls, Lane::Keys, Height(0), expiry_ms),
-                    None => signer.sign_keyless_calls(calls.collect(), config.expiry),
-                };
-            let request = request.expect("each entry and the expiry were checked before");
-            window.record_sent(operation_count);
-            let (client, window, permit) = (client.clone(), window.clone(), permit.clone());
+            let expiry_ms = deadline_ms.map(|it| client.epochs().get_clock().to_timestamp_ms(it));
+            let request = match (client.find_discarded_height(), expiry_ms) {
+                // Results that the callers hold may be void, so they must not pay on top of them.
+                (Some(height), _) => Err(ClientError::DiscardedHeight(height)),
+                (None, Some(expiry_ms)) => {
+                    signer.sign_calls(calls, Lane::Keys, Height(0), expiry_ms)
+                }
+                (None, None) => signer.sign_keyless_calls(calls.collect(), config.expiry),
+            };
+            // A seal may also have changed the rules since the entries were checked.
+            let request = match request {
+                Ok(request) => request,
+                Err(error) => {
+                    entries.into_iter().for_each(|entry| _ = entry.result.send(Err(error.clone())));
+                    continue;
+                }
+            };
+            let window_permit = window.create_permit(request.request.compute_cost());
+            let (client, permit) = (client.clone(), permit.clone());
             tokio::spawn(async move {
                 let completion = client.submit_request(request, config.timeout).await;
-                window
-                    .record_completed(operation_count, matches!(completion, Completion::Saved(_)));
+                window_permit.record_result(matches!(completion, Completion::Saved(_)));
                 report_completion(entries, &completion);
                 drop(permit);
             });

@@ -99,4 +99,4 @@ pub use receipt::{Completion, SavedOperations, UnresolvedRequest, VerifiedCall, 
 pub use restart::{EpochId, HeightRecord, find_fork_height};
 pub use signer::{DEFAULT_EXPIRY, RequestSigner, describe_clock_error, get_unix_time_ms};
 pub use transport::{Endpoint, is_proxy_url, parse_api_url};
-pub use window::SendWindow;
+pub use window::{QueuedCost, SendWindow, WindowPermit};

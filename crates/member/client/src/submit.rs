@@ -52,6 +52,8 @@ impl Client {
     ///
     /// Calling this again with the same request, at any time and from any process, is safe and
     /// returns the receipt of its only execution.
+    /// A signed request cannot be refused for good, so under load, pass each new one through a
+    /// [`SendWindow`](crate::SendWindow) before signing it.
     /// The `request` of a [`Completion::Unknown`] gives the result of its holder's operations alone.
     pub async fn submit_request(
         &self,
@@ -140,9 +142,8 @@ impl Client {
         let start = Instant::now();
         let expiry_ms = self.epochs().get_clock().to_unix_ms(submission.signed.request.expiry_ms);
         let remaining = Duration::from_millis(expiry_ms.saturating_sub(get_unix_time_ms()));
-        let entry =
-            BacklogEntry::new(&self.route.backlog, submission.signed.request.operations.len());
-        let (initial_count, was_queued) = (entry.count_operations_ahead(), entry.is_queued());
+        let entry = BacklogEntry::new(&self.route.backlog, &submission.signed.request);
+        let (initial_cost, was_queued) = (entry.sum_cost_ahead(), entry.is_queued());
         let first_validator = self.route.select_validator(&self.shared.suspensions, |_| false);
         let secondary_receipt = self.request_secondary_receipt(submission, &entry, first_validator);
         let secondary_result = async {
@@ -179,8 +180,7 @@ impl Client {
                 let ordering_delay = latency - self.record_finality_delay(&receipt, latency);
                 // A probe was ordered just after its hedge, and has overtaken most of any backlog, so
                 // the first validator holds requests back, and not the leader.
-                let has_overtaken =
-                    entry.is_queued() && 2 * entry.count_operations_ahead() > initial_count;
+                let has_overtaken = entry.is_queued() && 2 * entry.sum_cost_ahead() > initial_cost;
                 if schedule.is_probe
                     && (MIN_HEDGE_DELAY..MIN_HEDGE_DELAY + ORDERING_DELAY).contains(&ordering_delay)
                     && (has_overtaken || !was_queued)

@@ -247,7 +247,7 @@ impl State {
     }
 
     fn create_pending_call(&self, accepted: AcceptedCall) -> PendingCall {
-        self.window.record_sent(accepted.submission.operations().len());
+        self.window.record_sent(accepted.submission.compute_cost());
         PendingCall::new(accepted)
     }
 }

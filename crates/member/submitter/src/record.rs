@@ -5,6 +5,7 @@ use std::sync::{Arc, LazyLock};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use silverbrook_client::{UnpaidProof, get_unix_time_ms};
+use silverbrook_types::limits::EXTENSION_BYTES_PER_COST;
 use silverbrook_types::{
     Amount, Call, ContentDigest, Digest, Height, KeyDigest, Operation, Outcome, RequestId, encode,
 };
@@ -227,6 +228,13 @@ impl Submission {
     /// The operations that its request has.
     pub fn operations(&self) -> &[Operation] {
         if self.is_refusal() { &[Operation::PLACEHOLDER] } else { &self.call.operations }
+    }
+
+    /// The call's share of the send window. Calls share a request, so its envelope does not count.
+    pub(crate) fn compute_cost(&self) -> usize {
+        let references = self.call.references.values();
+        let reference_cost = references.map(|it| it.as_str().len() / EXTENSION_BYTES_PER_COST);
+        self.operations().len() + reference_cost.sum::<usize>()
     }
 
     pub fn get_owner(&self) -> Option<Owner> {

@@ -40,15 +40,15 @@ struct GroupRelease<'a> {
 
 impl Drop for GroupRelease<'_> {
     fn drop(&mut self) {
-        let (mut operation_count, mut is_saved) = (0, false);
+        let (mut cost, mut is_saved) = (0, false);
         for call in self.calls {
-            operation_count += call.as_ref().len();
+            cost += call.submission().compute_cost();
             is_saved |= matches!(call.get_resolution(), Some(Resolution::Saved(_)));
             if !call.is_resolved() {
                 self.state.pending.lock().remove(&call.submission().key);
             }
         }
-        self.state.window.record_completed(operation_count, is_saved);
+        self.state.window.record_completed(cost, is_saved);
     }
 }
 

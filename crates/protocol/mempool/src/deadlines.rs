@@ -1,22 +1,16 @@
 //! The cost of a request, and the times that a leader has for one.
 
-use silverbrook_types::limits::{
-    MAX_BATCH_EXTENSION_BYTES, MAX_BATCH_OPERATIONS, MAX_REQUEST_OPERATIONS,
-};
+use silverbrook_types::limits::MAX_REQUEST_OPERATIONS;
 use silverbrook_types::{Request, SignedRequest};
 
 use crate::LeaderClock;
 
-/// A request's envelope and signature cost as many bytes as this many transfers.
-const REQUEST_COST: usize = 4;
 /// Bounds the size of a report in a small validator set.
 const MAX_QUANTUM: usize = 2 * MAX_REQUEST_OPERATIONS;
 
 /// The share of a batch's capacity that `request` takes, in operations.
 pub fn compute_cost(request: &Request) -> usize {
-    let extension_cost =
-        request.count_extension_bytes() / (MAX_BATCH_EXTENSION_BYTES / MAX_BATCH_OPERATIONS);
-    REQUEST_COST + request.operations.len() + extension_cost
+    request.compute_cost()
 }
 
 pub fn sum_costs(requests: &[SignedRequest]) -> usize {

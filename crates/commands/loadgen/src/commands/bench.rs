@@ -18,10 +18,9 @@ use silverbrook_cli_support::progress::create_progress_bar;
 use silverbrook_cli_support::session::Session;
 use silverbrook_cli_support::table::receipts::write_receipts;
 use silverbrook_cli_support::table::transfers::{ScheduledTransfer, write_schedule};
-use silverbrook_client::{Batcher, BatcherConfig};
+use silverbrook_client::{Batcher, BatcherConfig, SendWindow};
 use silverbrook_types::limits::MAX_REQUEST_OPERATIONS;
 use silverbrook_types::{Account, AccountId, Height, MemberIndex};
-use tokio::sync::Semaphore;
 
 use crate::gateway::{GatewayReport, GatewayTarget};
 use crate::get_signer;
@@ -38,9 +37,6 @@ use crate::workload::{Schedule, Workload, parse_non_negative};
 const REQUEST_EXPIRY: Duration = Duration::from_secs(100);
 /// Per member. Beyond this backlog a transfer is `refused`.
 const MAX_PENDING_OPERATIONS: u32 = 1 << 22;
-/// Without a bound, one stall makes the process spend its time on the memory and hedges of waiting
-/// requests, and it never recovers. Further transfers queue, which counts in their latency.
-const MAX_UNBATCHED_IN_FLIGHT: usize = 1 << 15;
 const READ_TIMEOUT: Duration = Duration::from_secs(120);
 const OWNER_LOOKUP_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -80,7 +76,7 @@ pub struct Arguments {
     #[arg(long, conflicts_with = "unbatched")]
     shed_load: bool,
     /// Refuse a transfer that is still unsent after this time. An outage counts for at most 2 s [default: 5]
-    #[arg(long, value_name = "SECONDS", value_parser = parse_seconds, conflicts_with = "unbatched")]
+    #[arg(long, value_name = "SECONDS", value_parser = parse_seconds)]
     max_queue_delay: Option<Duration>,
     /// Start a gateway for this member, and post 7 in 8 of its transfers there
     #[arg(long, value_name = "MEMBER")]
@@ -301,17 +297,16 @@ impl Arguments {
                 .unwrap_or(BatcherConfig::default().max_queue_delay),
             sheds_load: self.shed_load,
         };
-        let permits = Arc::new(Semaphore::new(MAX_UNBATCHED_IN_FLIGHT));
         let create_sender = |member| {
             let signer = session.load_signer(Some(member))?;
             let sender = match self.unbatched {
                 true => {
                     let client = session.get_member_client(member)?;
                     MemberSender::Unbatched {
+                        window: SendWindow::with_slow_start(&client),
                         client,
                         signer: signer.into(),
                         config,
-                        permits: permits.clone(),
                     }
                 }
                 false => MemberSender::Batched(Batcher::new(&session.client, signer, config)?),

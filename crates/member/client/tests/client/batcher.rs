@@ -1,5 +1,6 @@
 //! Each caller of a batcher gets the result of its own operations, in time.
 
+use std::task::Poll;
 use std::time::Duration;
 
 use silverbrook_client::*;
@@ -57,4 +58,35 @@ async fn entries_behind_unlimited_ones_end_while_the_window_is_full() {
     let (queued, timed) = timeout(TIMEOUT / 2, results).await.expect("the entries are hidden");
     assert!(matches!(queued, Err(ClientError::QueueTimeout(_))), "{queued:?}");
     assert!(matches!(timed, Ok(Completion::Expired)), "{timed:?}");
+}
+
+#[tokio::test]
+async fn single_requests_wait_unsigned_behind_the_window_in_their_order() {
+    let (_ledger, client, _) = start_ledger([Honest; 4]).await;
+    let (window, operations) = (SendWindow::with_slow_start(&client), [create_transfer(1, false)]);
+    let wait_for_permit = |max_delay| {
+        Box::pin(window.enqueue_request(&operations).unwrap().wait_for_permit(max_delay))
+    };
+    let mut waits: Vec<_> = (0..5000).map(|_| wait_for_permit(TIMEOUT)).collect();
+    let mut permits = Vec::new();
+    tokio::task::unconstrained(async {
+        for wait in &mut waits {
+            if let Poll::Ready(permit) = futures_util::poll!(wait) {
+                permits.push(permit.unwrap());
+            }
+        }
+    })
+    .await;
+    // A request of one transfer costs as much as five transfers.
+    assert_eq!(permits.len(), window.get_size().div_ceil(5));
+    let mut waits = waits.split_off(permits.len());
+    drop(waits.remove(0));
+    let overdue = wait_for_permit(Duration::from_millis(1));
+    permits.pop().unwrap().record_result(true);
+    assert!(matches!(overdue.await, Err(ClientError::QueueTimeout(_))));
+
+    drop(permits);
+    for wait in waits {
+        timeout(TIMEOUT / 2, wait).await.expect("a permit has leaked").unwrap().record_result(true);
+    }
 }
