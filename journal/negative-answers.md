@@ -49,5 +49,3 @@ One devnet of 4 validators per build, with a batch interval of 20 ms, on 4 cores
 
 - `Resolution::Expired`, `CallEnd::Expired` and `Completion::Expired` carry no `UnpaidProof`. They speak of one attempt, and come from a finalized timestamp, a conflict in the lane, or signed statements of absence.
 - Only `from_confirmation` and `from_expiry` check their evidence. That the lane was read without a gap is each caller's duty.
-- A look-up and a 403 answer for a key, and do not search the runs of `submit` for that name.
-- A poll trusts each validator's ordered height. By reading, a faulty leader could lower that by reverting a batch. No test has shown it.

@@ -4,6 +4,10 @@
 
 **Cause.** A prefix of a strict id is often another strict id, and no rule compares two of those.
 
-**Fix.** If a paid row is in the file under another strict id, the refusal says so, and does not advise `--skip-paid`. The cut file itself is still paid: it is also a valid file without a final line ending, and reaches the right payee with the right amount. A new name with that flag pays the row again, since two strict ids are two payments.
+**Fix.** An id in which a file ends without a line ending or a quote is not strict, unless it is a UUID. So rules 2 and 3 compare that row with the complete one, in either order. The cost is a needless refusal if a complete file of that form pays an equal amount to that payee within 65 days, and its message names the cause.
 
-**Test:** `corrections::skip_paid_is_not_advised_if_a_paid_row_has_another_strict_id`, and the marked `row_whose_id_was_truncated_is_not_paid_again_under_a_new_name`.
+Two other fixes were rejected. Refusing such a file would stop every program that joins its lines with `id` last. Comparing the prefixes of each id would be a fourth rule, under which `rent_1` matches `rent_12`.
+
+A first fix only stopped advising `--skip-paid` for a changed strict id, and remains.
+
+**Tests:** `corrections::row_whose_id_was_truncated_is_not_paid_again_under_a_new_name` and `skip_paid_is_not_advised_if_a_paid_row_has_another_strict_id`.

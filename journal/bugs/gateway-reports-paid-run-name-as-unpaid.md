@@ -4,6 +4,6 @@
 
 **Cause.** A look-up and a token's refusal read only the lane `keys`. Runs are in the lane `rows`, which only the payment check reads.
 
-**Open.** No fix was tried.
+**Fix.** Every 404 of a look-up, every saved 403, and the `deadline_passed` of a look-up or a file first asks the payment index, through a confirmed height. A run's name gets 409, and a gap in the runs 410. So a gateway's first such answer creates its index. These searches have a thread of their own and share one read of the lane, so the check of a file does not delay them.
 
-**Tests:** the marked `unchecked_answers::lookup_does_not_report_the_name_of_a_paid_run_as_unpaid` and `unchecked_answers::token_refusal_does_not_report_the_name_of_a_paid_run_as_unpaid`.
+**Tests:** `unchecked_answers::lookup_does_not_report_the_name_of_a_paid_run_as_unpaid` and `unchecked_answers::token_refusal_does_not_report_the_name_of_a_paid_run_as_unpaid`.

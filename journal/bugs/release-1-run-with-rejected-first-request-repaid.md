@@ -4,6 +4,6 @@
 
 **Cause.** [A host recognizes such a run](files-release-1-run-repaid-on-other-host.md) by its first request's id, and reads only the applied transfers of release 1.
 
-**Open.** No fix was tried.
+**Fix.** Without the journal, a name of that form is also refused if an unpaid row has the accounts and amount of any payment of release 1, unless the run has since paid rows under the same flags. A newly generated name ends with a checksum, which exempts it, so the retry of a new run is not refused.
 
-**Test:** the marked `migration::run_of_release_1_whose_first_request_was_rejected_is_not_paid_again_on_another_host`.
+**Test:** `migration::run_of_release_1_whose_first_request_was_rejected_is_not_paid_again_on_another_host`.

@@ -4,6 +4,6 @@
 
 **Cause.** `transfer` prints its prediction from the balances, and returns before the payment check.
 
-**Open.** No fix was tried.
+**Fix.** The dry run makes the command's own check first, and exits with 2 as the command would. It records no attempt and no refusal.
 
-**Test:** the marked `unchecked_answers::dry_run_does_not_predict_a_transfer_that_is_refused_as_a_duplicate`.
+**Test:** `unchecked_answers::dry_run_does_not_predict_a_transfer_that_is_refused_as_a_duplicate`.

@@ -4,6 +4,7 @@
 //! token then gets the key in a namespace of its own, unless it is a UUID. Commands and earlier releases
 //! record no owner and use no namespace, so the ledger excludes a second payment between them and a token.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use silverbrook_api::{Cursor, ErrorCode, Problem};
@@ -117,6 +118,26 @@ impl<'a> KeyAccess<'a> {
 
     pub async fn find_call(&self) -> Result<KeyStatus, Problem> {
         self.find_use(None).await
+    }
+
+    /// The record of the key, for a look-up.
+    pub async fn find_record(&self) -> Result<Arc<CallRecord>, Problem> {
+        let status = self.find_call().await?;
+        if let KeyStatus::Unused(proof) = &status {
+            self.gateway.run_names.check_name_unused(self.key, proof.get_height()).await?;
+        } else if matches!(status, KeyStatus::Resolved(Resolution::DeadlinePassed(_))) {
+            self.check_name_unused().await?;
+        }
+        convert_status(self.gateway, status)
+    }
+
+    /// Precedes an answer that calls the key unpaid, since `submit` may have paid under that name.
+    pub async fn check_name_unused(&self) -> Result<(), Problem> {
+        let height = self.gateway.submitter.confirm_height(READ_TIMEOUT).await;
+        self.gateway
+            .run_names
+            .check_name_unused(self.key, height.map_err(GatewayError::from)?)
+            .await
     }
 
     async fn attempt_call(&self, call: &Call, intent: Intent) -> Result<KeyStatus, Problem> {

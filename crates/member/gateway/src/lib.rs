@@ -21,6 +21,7 @@ mod open_calls;
 mod open_runs;
 mod paid_rows;
 mod reads;
+mod run_names;
 mod runs;
 mod server;
 mod settlement;

@@ -1,7 +1,6 @@
 //! Finds the rows of a file that match the member's payments, in a payment index like that of `submit`.
 //!
-//! The first run creates the index, so a gateway that pays no files stores none. From then on it follows
-//! the member's checked payments.
+//! The first search creates the index. From then on it follows the member's checked payments.
 
 use std::convert::Infallible;
 use std::path::PathBuf;
@@ -28,18 +27,23 @@ use crate::{GatewayConfig, RETRY_AFTER_MS};
 const SEARCH_TIMEOUT: Duration = Duration::from_secs(60);
 /// Without a search, the index is brought up to date this often.
 const UPDATE_INTERVAL: Duration = Duration::from_secs(10);
-const MAX_QUEUED_SEARCHES: usize = 256;
+pub const MAX_QUEUED_SEARCHES: usize = 256;
 
 pub struct PaidRowFinder {
     sender: mpsc::Sender<Search>,
     worker: Arc<Worker>,
-    ignores_pruned: bool,
+}
+
+/// The payment index, and the ledger that it follows.
+pub struct IndexAccess {
+    pub ledger: ClientLedger,
+    pub ignores_pruned: bool,
+    directory: PathBuf,
 }
 
 struct Worker {
     searches: Mutex<mpsc::Receiver<Search>>,
-    ledger: ClientLedger,
-    directory: PathBuf,
+    access: Arc<IndexAccess>,
 }
 
 struct Search {
@@ -63,18 +67,29 @@ pub struct FileQuery {
     pub turn: Turn,
 }
 
-impl PaidRowFinder {
+impl IndexAccess {
     pub fn new(config: &GatewayConfig, client: &Client, signer: RequestSigner) -> Self {
-        let (member, (sender, searches)) = (signer.member(), mpsc::channel(MAX_QUEUED_SEARCHES));
+        let member = signer.member();
         let history = HistoryReader::new(client, Some(ValidatorIndex(member.0)), READ_TIMEOUT);
         let name = get_index_directory(client.committee().genesis_root(), member);
-        let worker = Worker {
-            searches: Mutex::new(searches),
+        Self {
             ledger: ClientLedger::new(client.clone(), signer, history, READ_TIMEOUT),
+            ignores_pruned: config.submitter.ignores_pruned_keys,
             directory: config.data_dir.join(name),
-        };
-        let ignores_pruned = config.submitter.ignores_pruned_keys;
-        Self { sender, worker: Arc::new(worker), ignores_pruned }
+        }
+    }
+
+    /// Each search opens the index, so that an operator may delete or replace it.
+    pub fn open_index(&self) -> Result<Index, Problem> {
+        std::fs::create_dir_all(&self.directory).map_err(describe_failure)?;
+        Index::open(&self.directory.join(Index::FILE_NAME), READ_TIMEOUT).map_err(describe_failure)
+    }
+}
+
+impl PaidRowFinder {
+    pub fn new(access: Arc<IndexAccess>) -> Self {
+        let (sender, searches) = mpsc::channel(MAX_QUEUED_SEARCHES);
+        Self { sender, worker: Arc::new(Worker { searches: Mutex::new(searches), access }) }
     }
 
     /// Compares `file` with every payment through at least `min_height`, which a quorum has confirmed. A token
@@ -85,7 +100,7 @@ impl PaidRowFinder {
         mut query: FileQuery,
         min_height: Height,
     ) -> Result<FileCheck, Problem> {
-        query.ignores_pruned |= self.ignores_pruned;
+        query.ignores_pruned |= self.worker.access.ignores_pruned;
         self.run_search(file, min_height, |result| Task::CheckFile(query, result)).await
     }
 
@@ -100,7 +115,9 @@ impl PaidRowFinder {
             .run_search(file, call.time.height, |result| Task::CompareIds(call, result))
             .await?
         {
-            SavedIds::Unknown if ignores_pruned || self.ignores_pruned => Ok(SavedIds::Equal),
+            SavedIds::Unknown if ignores_pruned || self.worker.access.ignores_pruned => {
+                Ok(SavedIds::Equal)
+            }
             ids => Ok(ids),
         }
     }
@@ -111,7 +128,7 @@ impl PaidRowFinder {
         min_height: Height,
         create_task: impl FnOnce(oneshot::Sender<Result<T, Problem>>) -> Task,
     ) -> Result<T, Problem> {
-        self.worker.ledger.client().raise_verified_height(min_height);
+        self.worker.access.ledger.client().raise_verified_height(min_height);
         let (result, receiver) = oneshot::channel();
         let search = Search { file: Arc::downgrade(file), task: create_task(result) };
         let answer = async {
@@ -123,24 +140,29 @@ impl PaidRowFinder {
         })?
     }
 
-    /// Answers the searches on a thread of its own, because the index waits for the disk.
     pub async fn run_worker(&self) -> Infallible {
-        let (worker, runtime) = (self.worker.clone(), Handle::current());
-        let (_stop_on_drop, stopped) = oneshot::channel::<Infallible>();
-        let thread = tokio::task::spawn_blocking(move || {
-            runtime.block_on(async {
-                tokio::select! {
-                    biased;
-                    _ = stopped => {}
-                    _ = worker.answer_searches() => {}
-                }
-            })
-        });
-        match thread.await {
-            Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
-            // The runtime is shutting down.
-            _ => std::future::pending().await,
-        }
+        let worker = self.worker.clone();
+        run_on_thread(async move || worker.answer_searches().await).await
+    }
+}
+
+/// Runs `work` on a thread of its own, because the index waits for the disk.
+pub async fn run_on_thread(work: impl AsyncFnOnce() -> Infallible + Send + 'static) -> Infallible {
+    let runtime = Handle::current();
+    let (_stop_on_drop, stopped) = oneshot::channel::<Infallible>();
+    let thread = tokio::task::spawn_blocking(move || {
+        runtime.block_on(async {
+            tokio::select! {
+                biased;
+                _ = stopped => {}
+                _ = work() => {}
+            }
+        })
+    });
+    match thread.await {
+        Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
+        // The runtime is shutting down.
+        _ => std::future::pending().await,
     }
 }
 
@@ -151,12 +173,12 @@ impl Worker {
             let mut searches = Vec::new();
             _ = timeout(UPDATE_INTERVAL, receiver.recv_many(&mut searches, MAX_QUEUED_SEARCHES))
                 .await;
-            if searches.is_empty() && !self.directory.exists() {
+            if searches.is_empty() && !self.access.directory.exists() {
                 continue;
             }
             let index = self.update_index().await;
             if let Err(problem) = &index {
-                tracing::warn!("cannot update {}: {problem}", self.directory.display());
+                tracing::warn!("cannot update {}: {problem}", self.access.directory.display());
             }
             for Search { file, task } in searches {
                 let Some(file) = file.upgrade() else { continue };
@@ -168,7 +190,7 @@ impl Worker {
                     }
                     Task::CompareIds(call, result) => {
                         let compare = async |index: &Index| {
-                            compare_saved_ids(&self.ledger, index, &file, &call).await
+                            compare_saved_ids(&self.access.ledger, index, &file, &call).await
                         };
                         send_result(&index, result, compare).await;
                     }
@@ -187,15 +209,12 @@ impl Worker {
             |&transfer: &Transfer| token.check_debits(&[Operation::Transfer(transfer)]).is_ok();
         let earliest_payment_ms = if ignores_pruned { u64::MAX } else { 0 };
         let waivers = Waivers { is_repeat, earliest_payment_ms };
-        check_keyed_file(&self.ledger, index, (file, &key), &is_visible, waivers, turn).await
+        check_keyed_file(&self.access.ledger, index, (file, &key), &is_visible, waivers, turn).await
     }
 
-    /// Opens the index each time, so that an operator may delete or replace it.
     async fn update_index(&self) -> Result<Index, Problem> {
-        std::fs::create_dir_all(&self.directory).map_err(describe_failure)?;
-        let index = Index::open(&self.directory.join(Index::FILE_NAME), READ_TIMEOUT);
-        let index = index.map_err(describe_failure)?;
-        index.synchronize_payments(&self.ledger).await.map_err(describe_failure)?;
+        let index = self.access.open_index()?;
+        index.synchronize_payments(&self.access.ledger).await.map_err(describe_failure)?;
         Ok(index)
     }
 }
@@ -215,7 +234,7 @@ async fn send_result<T>(
     }
 }
 
-fn describe_failure(cause: impl std::fmt::Display) -> Problem {
+pub fn describe_failure(cause: impl std::fmt::Display) -> Problem {
     let detail =
         format!("this call sent nothing, because the search for earlier payments failed: {cause}");
     Problem::new(ErrorCode::NotReady, detail).with_retry_after(RETRY_AFTER_MS)

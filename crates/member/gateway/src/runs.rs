@@ -19,8 +19,8 @@ use silverbrook_api::server::{ProblemResponse, Query};
 use silverbrook_api::{ErrorCode, Problem, convert_wait};
 use silverbrook_client::Rfc3339Time;
 use silverbrook_runs::{
-    ControlTotals, FileCheck, FileRefusal, LedgerTime, PayeeCache, PaymentFile, RowReport,
-    RunError, SavedCall, SavedIds, Turn, WOULD_APPLY, format_time, predict_file,
+    ControlTotals, FileRefusal, LedgerTime, PayeeCache, PaymentFile, RowReport, RunError,
+    SavedCall, SavedIds, Turn, WOULD_APPLY, format_time, predict_file,
 };
 use silverbrook_submitter::{CallGuard, CallRecord, Resolution};
 use silverbrook_table::LineErrors;
@@ -38,6 +38,7 @@ use crate::open_calls::Reservation;
 use crate::open_runs::RunRegistration;
 use crate::paid_rows::FileQuery;
 use crate::reads::{READ_TIMEOUT, TABLE_TIMEOUT, describe_client_error};
+use crate::run_names::describe_used_name;
 use crate::state::Gateway;
 use crate::writes::{BinaryFile, Caller, KeyHeader, convert_status};
 use crate::{GatewayError, RETRY_AFTER_MS};
@@ -141,8 +142,10 @@ pub async fn submit_run(
     });
     let outcomes = match run.resolve_call().await {
         Ok(outcomes) => run.check_saved_ids(outcomes).await,
-        Err(problem) if problem.code == ErrorCode::DeadlinePassed => {
-            run.check_name_unused().await.and(Err(problem))
+        Err(problem)
+            if problem.code == ErrorCode::DeadlinePassed || problem.refused_until_ms.is_some() =>
+        {
+            run.create_access(Duration::ZERO).check_name_unused().await.and(Err(problem))
         }
         result => result,
     };
@@ -300,19 +303,6 @@ impl Run {
 
     /// The search includes every payment through `height`.
     async fn check_rows_unpaid(&self, height: Height) -> Result<CallGuard> {
-        self.search_payments(height).await?.verdict.map_err(describe_refusal)
-    }
-
-    /// For a key that has missed its deadline. `submit` may have paid late under that name.
-    async fn check_name_unused(&self) -> Result<()> {
-        let height = self.gateway.submitter.confirm_height(READ_TIMEOUT).await;
-        match self.search_payments(height.map_err(GatewayError::from)?).await?.verdict {
-            Err(refusal @ FileRefusal::UsedName { .. }) => Err(describe_refusal(refusal)),
-            _ => Ok(()),
-        }
-    }
-
-    async fn search_payments(&self, height: Height) -> Result<FileCheck> {
         let Self { gateway, caller, query, file, .. } = self;
         let file_query = FileQuery {
             key: caller.key.clone(),
@@ -323,7 +313,7 @@ impl Run {
         };
         let check = gateway.paid_rows.check_file(file, file_query, height).await?;
         *self.turn.lock() = check.turn;
-        Ok(check)
+        check.verdict.map_err(describe_refusal)
     }
 
     /// A saved key has its result only for the ids that it has paid, which its content digest omits.
@@ -449,13 +439,7 @@ fn describe_refusal(refusal: FileRefusal) -> Problem {
                  remove them, or give repeat=true and no paid id if they are new payments: {errors}"
             ))
         }
-        FileRefusal::UsedName { row_count } => {
-            let detail = format!(
-                "the key names a run of `silverbrook submit`, which has paid {row_count} rows; repeat that \
-                 command to get its result, or give a new file a new key"
-            );
-            Problem::new(ErrorCode::RequestConflict, detail)
-        }
+        FileRefusal::UsedName { row_count } => describe_used_name(row_count),
         FileRefusal::Uncovered { end_ms } => refuse_run(&format!(
             "the validators pruned the member's payments up to {} before this gateway read them, so a \
              row may repeat one; give ignore_pruned=true if none was paid by then",

@@ -19,8 +19,9 @@ use crate::late_results::{LateResults, log_result_later};
 use crate::monitoring::Metrics;
 use crate::open_calls::MemoryBudget;
 use crate::open_runs::OpenRuns;
-use crate::paid_rows::PaidRowFinder;
+use crate::paid_rows::{IndexAccess, PaidRowFinder};
 use crate::reads::{AccountListCache, READ_TIMEOUT};
+use crate::run_names::RunNameFinder;
 use crate::stopping::StopState;
 use crate::tokens::TokenTable;
 use crate::writes::parse_path_key;
@@ -45,6 +46,7 @@ pub struct GatewayState {
     /// Held during a dry run of transfers, whose proofs take up to 16 MiB.
     pub dry_run_permits: FairSemaphore<Owner>,
     pub paid_rows: PaidRowFinder,
+    pub run_names: RunNameFinder,
     pub open_runs: OpenRuns,
     /// The time from accepting a call to its expiry.
     pub expiry: Duration,
@@ -85,7 +87,7 @@ impl GatewayState {
             release1_database: release1_store.clone().map(|store| store as _),
             ..config.submitter
         };
-        let paid_rows = PaidRowFinder::new(config, &client, signer.clone());
+        let index_access = Arc::new(IndexAccess::new(config, &client, signer.clone()));
         let mut submitter = Submitter::start(client.clone(), signer, cache, submitter_config)?;
         let resumed_origins = submitter.take_resumed_origins();
         let gateway = Arc::new(Self {
@@ -100,7 +102,8 @@ impl GatewayState {
             account_list_turns: FairSemaphore::new(1),
             prediction_lock: FairSemaphore::new(1),
             dry_run_permits: FairSemaphore::new(MAX_DRY_RUNS),
-            paid_rows,
+            paid_rows: PaidRowFinder::new(index_access.clone()),
+            run_names: RunNameFinder::new(index_access),
             open_runs: OpenRuns::default(),
             expiry: config.submitter.expiry,
             client,
@@ -150,6 +153,7 @@ impl GatewayState {
             result = resolve_requests => result,
             result = reload_files => result,
             never = self.paid_rows.run_worker() => Ok(never),
+            never = self.run_names.run_worker() => Ok(never),
         }
     }
 

@@ -124,7 +124,7 @@ pub async fn get_submission(
 ) -> Saved {
     let key = parse_path_key(&key)?;
     let access = KeyAccess::new(&gateway, &token, &key, convert_wait(query.wait_ms));
-    Ok(Json(convert_status(&gateway, access.find_call().await?)?.as_ref().into()))
+    Ok(Json(access.find_record().await?.as_ref().into()))
 }
 
 /// Download a receipt that `silverbrook verify` checks offline
@@ -140,7 +140,7 @@ pub async fn get_receipt(
 ) -> Result<Vec<u8>, Problem> {
     let key = parse_path_key(&key)?;
     let access = KeyAccess::new(&gateway, &token, &key, convert_wait(query.wait_ms));
-    let record = convert_status(&gateway, access.find_call().await?)?;
+    let record = access.find_record().await?;
     Ok(access.fetch_receipt(&record).await?.encode())
 }
 
@@ -169,8 +169,13 @@ impl Caller {
         let mut access =
             KeyAccess::new(gateway, &self.token, &self.key, convert_wait(query.wait_ms));
         access.deadline = deadline;
-        let record =
-            access.submit_call(call).await.and_then(|status| convert_status(gateway, status));
+        let status = access.submit_call(call).await;
+        let record = match status.and_then(|status| convert_status(gateway, status)) {
+            Err(problem) if problem.refused_until_ms.is_some() => {
+                Box::pin(access.check_name_unused()).await.and(Err(problem))
+            }
+            record => record,
+        };
         let result = record.map(|record| SavedSubmission::from(&*record));
         self.record_result(gateway, result.as_ref(), start).await;
         result.map(Json)

@@ -87,11 +87,20 @@ pub(crate) fn compute_keyed_call_key(content_digest: ContentDigest) -> KeyDigest
 impl<L: Ledger> CallChecker<'_, L> {
     /// For a call whose key is unused. Returns the guard that it must carry.
     pub async fn check_call(&mut self) -> Result<CallGuard> {
+        self.check_latest_view(false).await
+    }
+
+    /// Fails as [`Self::check_call`] would, and changes the answer of no later command.
+    pub async fn check_dry_run(&mut self) -> Result<()> {
+        self.check_latest_view(true).await.map(drop)
+    }
+
+    async fn check_latest_view(&mut self, is_dry_run: bool) -> Result<CallGuard> {
         let file = self.convert_call();
         let mut check = self.create_check(&file);
         loop {
             check.update_view(self.ledger, self.index, &mut self.turn).await?;
-            if let Some(guard) = self.check_view(&check, &file)? {
+            if let Some(guard) = self.check_view(&check, &file, is_dry_run)? {
                 return Ok(guard);
             }
         }
@@ -134,7 +143,7 @@ impl<L: Ledger> CallChecker<'_, L> {
                     }
                 });
             }
-            let Some(guard) = self.check_view(&check, &file)? else { continue };
+            let Some(guard) = self.check_view(&check, &file, false)? else { continue };
             let mut calls = vec![Call { key: Some(key), ..call.clone() }];
             calls.extend(guard.create_calls(key));
             let mut sender = Sender::new(ledger, Lane::Keys, checked);
@@ -205,7 +214,12 @@ impl<L: Ledger> CallChecker<'_, L> {
     }
 
     /// `None` if the view must be updated first.
-    fn check_view(&self, check: &PaymentCheck, file: &PaymentFile) -> Result<Option<CallGuard>> {
+    fn check_view(
+        &self,
+        check: &PaymentCheck,
+        file: &PaymentFile,
+        is_dry_run: bool,
+    ) -> Result<Option<CallGuard>> {
         let (&Self { index, call, options, .. }, checked) = (self, check.time);
         let (identity, payments) = (Identity::Key(&options.key), Vec::from_iter(&file.payments));
         let view = check.read_view(index, || {
@@ -214,7 +228,7 @@ impl<L: Ledger> CallChecker<'_, L> {
         })?;
         let Some((verdict, (unreported, gap))) = view.flatten() else { return Ok(None) };
         if !options.is_repeat {
-            self.check_equal_calls(unreported, file)?;
+            self.check_equal_calls(unreported, file, is_dry_run)?;
             let attempt = index.find_attempt(self.compute_call_key())?;
             if let Some(attempt) = attempt.filter(|it| it.height < gap.unwrap_or_default().height) {
                 return Err(Doubt::from_pruned_attempt(index, attempt).into());
@@ -229,7 +243,7 @@ impl<L: Ledger> CallChecker<'_, L> {
             Verdict::Compared(_) => Ok(()),
         }?;
         let generated_key = parse_generated_key(&options.key);
-        if generated_key.is_some() {
+        if generated_key.is_some() && !is_dry_run {
             index.add_attempt(self.compute_call_key(), checked)?;
         }
         let checked_height = (!options.is_repeat).then_some(checked.height);
@@ -238,7 +252,12 @@ impl<L: Ledger> CallChecker<'_, L> {
     }
 
     /// Fails if there are any `unreported` calls.
-    fn check_equal_calls(&self, unreported: Vec<EqualCall>, file: &PaymentFile) -> Result<()> {
+    fn check_equal_calls(
+        &self,
+        unreported: Vec<EqualCall>,
+        file: &PaymentFile,
+        is_dry_run: bool,
+    ) -> Result<()> {
         let Some(EqualCall { saved, generated_key, has_chosen_key }) = unreported.first() else {
             return Ok(());
         };
@@ -247,7 +266,7 @@ impl<L: Ledger> CallChecker<'_, L> {
             let flags = "--key=ITS-KEY".to_owned();
             doubt.choices.insert(0, Choice { meaning: Meaning::PaidKeyedCall, flags });
         }
-        if self.options.refuses_once && self.is_keyless() && !has_reference(file) {
+        if self.options.refuses_once && self.is_keyless() && !has_reference(file) && !is_dry_run {
             let seen = Vec::from_iter(unreported.into_iter().map(|call| call.saved));
             self.index.mark_calls_reported(Some(self.compute_call_key()), &seen)?;
             doubt.details.push("with --cluster, the next equal command pays".to_owned());
@@ -270,21 +289,19 @@ impl<L: Ledger> CallChecker<'_, L> {
         Ok(calls)
     }
 
-    /// The last applied equal call without a chosen key, preceded by a later one that has a chosen key.
+    /// The last applied equal call without a chosen key, preceded by the later ones that have a chosen key.
     fn list_equal_calls(&self) -> Result<Vec<EqualCall>> {
-        let find_call = |key, has_chosen_key| -> Result<_> {
-            let call = self.index.find_call(key)?;
-            Ok(call.map(|(saved, generated_key)| EqualCall {
-                saved,
-                generated_key,
-                has_chosen_key,
-            }))
+        let keyless = self.index.find_call(self.compute_call_key())?;
+        let start = keyless.as_ref().map_or(0, |(saved, _)| saved.get_position());
+        let keyed_call_key = compute_keyed_call_key(self.call.compute_content_digest());
+        let keyed = self.index.list_calls(keyed_call_key, start)?.into_iter().map(|it| (it, true));
+        let calls = keyed.chain(keyless.map(|it| (it, false)));
+        let create_call = |((saved, generated_key), has_chosen_key)| EqualCall {
+            saved,
+            generated_key,
+            has_chosen_key,
         };
-        let keyless = find_call(self.compute_call_key(), false)?;
-        let keyed = find_call(compute_keyed_call_key(self.call.compute_content_digest()), true)?;
-        let get_position = |call: &EqualCall| (call.saved.time.height, call.saved.first_index);
-        let keyed = keyed.filter(|it| Some(get_position(it)) > keyless.as_ref().map(get_position));
-        Ok(keyed.into_iter().chain(keyless).collect())
+        Ok(calls.map(create_call).collect())
     }
 
     fn is_keyless(&self) -> bool {
@@ -304,7 +321,13 @@ pub(crate) fn has_reference(call: &PaymentFile) -> bool {
 pub(crate) fn convert_to_file(call: &Call, key: &IdempotencyKey) -> Option<PaymentFile> {
     let rows = call.operations.iter().enumerate().map(|(index, operation)| {
         let (transfer, reference) = (*operation.get_debit()?, call.get_reference(index)?);
-        Some(PaymentRow { line_number: index + 1, transfer, reference, id: None })
+        Some(PaymentRow {
+            line_number: index + 1,
+            transfer,
+            reference,
+            id: None,
+            may_have_truncated_id: false,
+        })
     });
     let mut file = PaymentFile::new(rows.collect::<Option<_>>()?, None).ok()?;
     file.call_class = Some(parse_generated_key(key).map_or(Class::Keyed, |_| Class::Keyless));

@@ -15,6 +15,7 @@
 //! check has missed a checked payment. A program takes no lock, so its payments need the confirmed height.
 
 use std::cell::LazyCell;
+use std::collections::HashSet;
 use std::time::Duration;
 
 use itertools::Itertools;
@@ -175,7 +176,7 @@ impl<'a> PaymentCheck<'a> {
             (run.is_none() || saved.get_run() != run) && self.programs.is_comparable(saved)
         };
         self.read_view(index, || {
-            if let Some(name_use) = self.find_name_use(index, identity)? {
+            if let Some(name_use) = self.find_name_use(index, identity, payments)? {
                 return Ok(Verdict::UsedName(name_use));
             }
             let matches = self.create_matcher(index, is_included).find_matches(payments)?;
@@ -206,19 +207,21 @@ impl<'a> PaymentCheck<'a> {
         !self.waivers.is_repeat && (self.file.call_class.is_none() || has_reference(self.file))
     }
 
-    fn find_name_use(&self, index: &Index, identity: Identity) -> Result<Option<NameUse>> {
+    fn find_name_use(
+        &self,
+        index: &Index,
+        identity: Identity,
+        payments: &[&Payment],
+    ) -> Result<Option<NameUse>> {
         let key = match identity {
             Identity::Run { is_new: true, .. } => None,
             Identity::Run { name, .. } => {
-                // A file of rejected rows holds none of the rows that were paid before it was written.
-                if name.text.is_none()
-                    && self.file.get_source_run().is_none()
-                    && index.lacks_release_1_journal(name.id)?
-                {
+                let summary = index.read_run(name.id)?.summary;
+                if self.may_be_release_1_run(index, name, &summary, payments)? {
                     return Ok(Some(NameUse::Release1Run));
                 }
                 // An earlier release has let a run and a key share a name, and that run may go on.
-                if index.read_run(name.id)?.summary.row_count > 0 {
+                if summary.row_count > 0 {
                     return Ok(None);
                 } else if let Some(saved) = index.find_named_call(name)? {
                     return Ok(Some(NameUse::Call(saved)));
@@ -228,13 +231,28 @@ impl<'a> PaymentCheck<'a> {
             }
             Identity::Key(key) => Some(key.clone()),
         };
-        for name in key.iter().flat_map(list_run_names) {
-            let summary = index.read_run(index.resolve_name(&name)?.id)?.summary;
-            if summary.row_count > 0 {
-                return Ok(Some(NameUse::Run(summary)));
-            }
+        Ok(key.map(|key| find_named_run(index, &key)).transpose()?.flatten().map(NameUse::Run))
+    }
+
+    fn may_be_release_1_run(
+        &self,
+        index: &Index,
+        name: &RunName,
+        summary: &RunSummary,
+        payments: &[&Payment],
+    ) -> Result<bool> {
+        // A file of rejected rows holds none of the rows that were paid before it was written.
+        if name.text.is_some() || name.id.is_generated() || self.file.get_source_run().is_some() {
+            return Ok(false);
         }
-        Ok(None)
+        // A run that has paid rows since release 1 goes on as it began.
+        let is_unchecked = summary.row_count == 0 || self.waivers.is_repeat && !summary.is_repeat;
+        let rows = payments.iter().flat_map(|payment| self.file.get_rows(payment));
+        let get_fields = |transfer: &Transfer| (transfer.from, transfer.to, transfer.amount);
+        let rows: HashSet<_> = rows.map(|row| get_fields(&row.transfer)).collect();
+        index.lacks_release_1_journal(name.id, |saved| {
+            is_unchecked && rows.contains(&get_fields(&saved.transfer))
+        })
     }
 
     /// An upgraded index may have a call's transfers without its key. That key matters only if one of them is a row
@@ -275,10 +293,7 @@ impl<'a> PaymentCheck<'a> {
                 self.programs.amount_start_ms
             };
         let get_start_ms = |key: Option<&IdempotencyKey>| {
-            let time_ms = key.and_then(IdempotencyKey::get_time_ms);
-            let time_ms = time_ms.map_or(0, |time_ms| time_ms.saturating_sub(MAX_KEY_LEAD_MS));
-            // A time in the future is a hash in the layout of a UUIDv7.
-            if time_ms <= index.convert_timestamp_ms(self.time.timestamp_ms) { time_ms } else { 0 }
+            key.map_or(0, |key| compute_key_start_ms(index, key, self.time))
         };
         // A run needs its own rows, and an unnamed repeat those of the last one.
         let (runs_start_ms, calls_start_ms) = match identity {
@@ -298,6 +313,40 @@ impl<'a> PaymentCheck<'a> {
         });
         Ok(needed_gaps.max_by_key(|gap| gap.height))
     }
+}
+
+/// Whether `key` may be reported as unpaid, for one that the lane `keys` does not have as paid. `index` has the
+/// runs through `time`. With [`Verdict::Compared`], it names none that has paid a row.
+pub(crate) fn check_run_names(
+    index: &Index,
+    key: &IdempotencyKey,
+    time: LedgerTime,
+    earliest_payment_ms: u64,
+) -> Result<Verdict> {
+    if let Some(run) = find_named_run(index, key)? {
+        return Ok(Verdict::UsedName(NameUse::Run(run)));
+    }
+    let start_ms = compute_key_start_ms(index, key, time).max(earliest_payment_ms);
+    let gap = index.find_uncovered_gap()?.filter(|gap| gap.timestamp_ms >= start_ms);
+    Ok(gap.map_or(Verdict::Compared(Vec::new()), |gap| Verdict::Uncovered(gap, Vec::new())))
+}
+
+/// The run that `key` names, if it has paid a row.
+fn find_named_run(index: &Index, key: &IdempotencyKey) -> Result<Option<RunSummary>> {
+    for name in list_run_names(key) {
+        let summary = index.read_run(index.resolve_name(&name)?.id)?.summary;
+        if summary.row_count > 0 {
+            return Ok(Some(summary));
+        }
+    }
+    Ok(None)
+}
+
+/// No payment before this time has `key`, on a ledger that has reached `time`.
+fn compute_key_start_ms(index: &Index, key: &IdempotencyKey, time: LedgerTime) -> u64 {
+    let time_ms = key.get_time_ms().map_or(0, |time_ms| time_ms.saturating_sub(MAX_KEY_LEAD_MS));
+    // A time in the future is a hash in the layout of a UUIDv7.
+    if time_ms <= index.convert_timestamp_ms(time.timestamp_ms) { time_ms } else { 0 }
 }
 
 /// The call of a program that has `name` as its key. No index has those keys, so this reads the keys of the newest

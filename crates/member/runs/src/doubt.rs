@@ -17,8 +17,10 @@ use crate::{Index, Intent, LedgerTime, PaymentFile, RunName, RunSummary, SavedCa
 /// In the flags of a [`Choice`], this stands for a name that the user has not used before.
 pub const NEW_NAME: &str = "NEW-NAME";
 const PRUNING_FLAG: &str = "--ignore-pruned-keys";
-const CHANGED_ID_ADVICE: &str = "a paid row is in this file under another id, as after a file was truncated in its \
-    last id. A new name would pay it again: first delete the paid rows from the file";
+const CHANGED_ID_ADVICE: &str = "a paid row is in this file under another id. A new name would pay it again: \
+    first delete the paid rows from the file";
+const TRUNCATED_ID_ADVICE: &str = "the file ends in `id` without a line ending, so its last id may be \
+    truncated, and is not strict. End each complete file with a line ending";
 pub(crate) const MAX_LISTED_ROWS: usize = 20;
 const MAX_LISTED_RUNS: usize = 5;
 
@@ -300,6 +302,9 @@ impl DoubtBuilder<'_> {
             self.file.rows.len()
         ));
         let runs = doubt.add_matches(self.index, matches, |index| self.describe_row(index))?;
+        if matches.iter().any(|found| self.file.rows[found.row_index].may_have_truncated_id) {
+            doubt.details.push(TRUNCATED_ID_ADVICE.to_owned());
+        }
         if !runs.is_empty() && self.run.row_count == 0 && self.file.origin.is_none() {
             runs.iter().for_each(|run| doubt.add_run_choice(Meaning::Retry(run.name.clone()), run));
             doubt.add_choice(Meaning::OtherRetry, "--key=ITS-NAME".to_owned());

@@ -51,6 +51,8 @@ pub struct PaymentRow {
     pub transfer: Transfer,
     pub reference: Reference,
     pub id: Option<Box<str>>,
+    /// The file ends in `id`, without a line ending.
+    pub(crate) may_have_truncated_id: bool,
 }
 
 /// The run that had not paid the rows of a file of rejected rows at `height`.
@@ -72,7 +74,8 @@ impl PaymentFile {
         file.check_row_count(totals.row_count, "--expect-rows").map(|()| file)
     }
 
-    /// With either of `totals`, any line above the header is a title. With an expected amount, one such as
+    /// With either of `totals`, any line above the header is a title, and no row is a total row. With an
+    /// expected amount, one such as
     /// `1,500` is read as a whole number, since any other reading has a lower sum. The caller confirms both
     /// with [`Self::check_total`] and [`Self::check_row_count`].
     pub fn parse_rows(
@@ -81,8 +84,8 @@ impl PaymentFile {
         max_row_count: usize,
     ) -> Result<Self, String> {
         let (mut first_origin, mut report_row, mut is_held) = (None, None, true);
-        let skips_any_title = totals.amount.is_some() || totals.row_count.is_some();
-        let rows = parse_table_with_titles(bytes, SCHEMA, skips_any_title, |row| {
+        let has_totals = totals.amount.is_some() || totals.row_count.is_some();
+        let rows = parse_table_with_titles(bytes, SCHEMA, has_totals, |row| {
             is_held &= row.get_text("reason").starts_with(POSSIBLE_DUPLICATE);
             let origin = parse_origin(row)?;
             if *first_origin.get_or_insert_with(|| origin.clone()) != origin {
@@ -93,6 +96,14 @@ impl PaymentFile {
             if is_report_row(row) {
                 report_row
                     .get_or_insert_with(|| (row.line_number, row.get_text("status").to_owned()));
+            }
+            // The lost rows may be the rest of this row's linked group.
+            if !has_totals && row.is_unterminated("linked") && row.get_text("linked").is_empty() {
+                return Err(
+                    "the file ends before the value of `linked` without a line ending, so it may \
+                            be truncated; if the file is complete, add a line ending"
+                        .to_owned(),
+                );
             }
             parse_row(row, totals.amount.is_some())
         });
@@ -109,7 +120,15 @@ impl PaymentFile {
                 rows.len()
             ));
         }
-        Ok(Self { is_held, ..Self::new(rows, first_origin.flatten())? })
+        let origin = first_origin.flatten();
+        if let Some(row) = find_total_row(&rows).filter(|_| !has_totals && origin.is_none()) {
+            return Err(format!(
+                "line {}: `from`, `to` and `amount` are the sums of the other rows, so this may be a total \
+                 row; delete it, or give the expected total or number of rows if it is a payment",
+                row.line_number
+            ));
+        }
+        Ok(Self { is_held, ..Self::new(rows, origin)? })
     }
 
     /// The error names `parameter` as the source of `expected`.
@@ -243,6 +262,11 @@ impl PaymentRow {
         (from.0, to.0, amount.0, reference, linked)
     }
 
+    /// Such an id may only number the rows of each file.
+    pub(crate) fn has_numeric_id(&self) -> bool {
+        self.id.as_deref().is_some_and(|text| text.parse::<u64>().is_ok())
+    }
+
     /// The status with its reason, or `None` if `outcome` is no rejection.
     pub fn describe_rejection(&self, outcome: Outcome) -> Option<String> {
         Some(format!("{}: {}", outcome.as_str(), explain_rejection(&self.transfer, outcome)?))
@@ -309,7 +333,30 @@ fn parse_row(row: &Row, has_control_total: bool) -> Result<PaymentRow, String> {
     };
     let reference = parse_reference(row.get_text("reference"))?;
     let id = Some(parse_text_cell(row.get_text("id"))).filter(|id| !id.is_empty()).map(Box::from);
-    Ok(PaymentRow { line_number: row.line_number, transfer, reference, id })
+    let (line_number, may_have_truncated_id) = (row.line_number, row.is_unterminated("id"));
+    Ok(PaymentRow { line_number, transfer, reference, id, may_have_truncated_id })
+}
+
+/// The row whose accounts and amount are the sums of at least two others, as when a spreadsheet has summed every
+/// column of numbers. A reference or id that differs from another row's only in its digits is no label of a total.
+fn find_total_row(rows: &[PaymentRow]) -> Option<&PaymentRow> {
+    let list_numbers = |&PaymentRow { transfer: Transfer { from, to, amount, .. }, .. }| {
+        [u128::from(from.0), u128::from(to.0), u128::from(amount.0)]
+    };
+    let list_labels = |row: &PaymentRow| {
+        let texts = [&row.reference.to_string(), row.id.as_deref().unwrap_or_default()];
+        texts.map(|text| text.replace(|it: char| !it.is_alphabetic(), ""))
+    };
+    let sums = (rows.iter().map(list_numbers))
+        .fold([0; 3], |sums, numbers| std::array::from_fn(|index| sums[index] + numbers[index]));
+    let row = rows.iter().find(|row| list_numbers(row).map(|number| 2 * number) == sums)?;
+    let labels = list_labels(row);
+    let is_similar = |other: &PaymentRow| {
+        other.line_number != row.line_number
+            && std::iter::zip(&labels, list_labels(other)).any(|(a, b)| *a == b && !b.is_empty())
+    };
+    (rows.len() > 2 && row.transfer.amount > Amount(0) && !rows.iter().any(is_similar))
+        .then_some(row)
 }
 
 fn parse_origin(row: &Row) -> Result<Option<Origin>, String> {
@@ -396,6 +443,33 @@ mod tests {
             let error = parse_file(text, None).err();
             let column = error.as_ref().map(|it| it.split(' ').nth(6).unwrap());
             assert_eq!(column, expected_column, "{text:?}: {error:?}");
+        }
+    }
+
+    #[test]
+    fn file_that_ends_before_its_last_linked_value_needs_a_control_total() {
+        let text = "from,to,amount,linked\n0,3,5,false\n0,4,7,";
+        assert!(parse_file(text, None).unwrap_err().contains("before the value of `linked`"));
+        assert!(parse_file(text, Some(12)).is_ok());
+        for end in ["\n", "false"] {
+            assert!(parse_file(&format!("{text}{end}"), None).is_ok(), "{end:?}");
+        }
+    }
+
+    #[test]
+    fn row_with_the_sums_of_the_others_is_refused_unless_it_is_shown_to_be_a_payment() {
+        for (rows, is_refused) in [
+            ("0,3,5,\n1,4,7,\n1,7,12,", true),
+            ("1,7,12,Total 2027-02\n0,3,5,INV-1\n1,4,7,INV-2", true),
+            ("0,3,5,17\n1,4,7,18\n1,7,12,35", true),
+            ("0,3,5,INV-1\n1,4,7,INV-2\n1,7,12,INV-3", false),
+            ("0,3,5,\n1,4,7,\n0,7,12,", false),
+            ("0,3,5,\n0,3,5,", false),
+        ] {
+            let text = format!("from,to,amount,reference\n{rows}\n");
+            let error = parse_file(&text, None).err();
+            assert_eq!(error.is_some_and(|it| it.contains("total row")), is_refused, "{rows}");
+            assert!(!is_refused || parse_file(&text, Some(24)).is_ok(), "{rows}");
         }
     }
 

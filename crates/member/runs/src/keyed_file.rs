@@ -3,7 +3,7 @@
 use silverbrook_submitter::{CallGuard, IdempotencyKey};
 use silverbrook_types::{Height, Transfer};
 
-use crate::check::{Identity, NameUse, PaymentCheck, Verdict};
+use crate::check::{Identity, NameUse, PaymentCheck, Verdict, check_run_names};
 use crate::error::Result;
 use crate::guard::create_file_guard;
 use crate::matching::iterate_queries;
@@ -55,25 +55,49 @@ pub async fn check_keyed_file(
             break verdict;
         }
     };
-    let verdict = match verdict {
+    let create_guard = || create_file_guard(file, check.time.height, turn.get_reservation());
+    let verdict = convert_verdict(index, file, verdict).map_or_else(|| Ok(create_guard()), Err);
+    Ok(FileCheck { verdict, turn })
+}
+
+/// For each of `keys`, why it must not be reported as unpaid although the lane `keys` does not have it as paid. The
+/// client of `ledger` has verified a confirmed height. See [`Waivers`] for `earliest_payment_ms`.
+pub async fn check_unpaid_keys(
+    ledger: &impl Ledger,
+    index: &Index,
+    keys: &[IdempotencyKey],
+    earliest_payment_ms: u64,
+) -> Result<Vec<Option<FileRefusal>>> {
+    let check_key = |key, time| {
+        let verdict = check_run_names(index, key, time, earliest_payment_ms)?;
+        Ok(convert_verdict(index, &PaymentFile::default(), verdict))
+    };
+    loop {
+        let (time, version) = index.synchronize_view(ledger, true).await?;
+        let check_keys = || keys.iter().map(|key| check_key(key, time)).collect();
+        if let Some(refusals) = index.read_version(version, check_keys)? {
+            return Ok(refusals);
+        }
+    }
+}
+
+fn convert_verdict(index: &Index, file: &PaymentFile, verdict: Verdict) -> Option<FileRefusal> {
+    Some(match verdict {
         Verdict::UsedName(name_use) => {
             let row_count = if let NameUse::Run(run) = name_use { run.row_count } else { 0 };
-            Err(FileRefusal::UsedName { row_count })
+            FileRefusal::UsedName { row_count }
         }
         Verdict::Compared(matches) | Verdict::Uncovered(_, matches) if !matches.is_empty() => {
             let lines = matches
                 .iter()
                 .map(|it| (file.rows[it.row_index].line_number, it.saved.time.height));
-            Err(FileRefusal::Matches(lines.collect()))
+            FileRefusal::Matches(lines.collect())
         }
         Verdict::Uncovered(gap, _) => {
-            Err(FileRefusal::Uncovered { end_ms: index.convert_timestamp_ms(gap.timestamp_ms) })
+            FileRefusal::Uncovered { end_ms: index.convert_timestamp_ms(gap.timestamp_ms) }
         }
-        Verdict::Compared(_) => {
-            Ok(create_file_guard(file, check.time.height, turn.get_reservation()))
-        }
-    };
-    Ok(FileCheck { verdict, turn })
+        Verdict::Compared(_) => return None,
+    })
 }
 
 /// For a call whose height the client of `ledger` has verified. Its content digest omits the ids. A call that

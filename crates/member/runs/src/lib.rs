@@ -48,7 +48,9 @@ pub use doubt::{Choice, Doubt, Meaning, NEW_NAME, format_flags, format_key_flag,
 pub use error::RunError;
 pub use file::{ControlTotals, PaymentFile, PaymentRow, explain_rejection};
 pub use index::{Index, RunList, get_index_directory};
-pub use keyed_file::{FileCheck, FileRefusal, SavedIds, check_keyed_file, compare_saved_ids};
+pub use keyed_file::{
+    FileCheck, FileRefusal, SavedIds, check_keyed_file, check_unpaid_keys, compare_saved_ids,
+};
 pub use ledger::{AccountRead, Ledger, LedgerTime, Page};
 pub use name::RunName;
 pub use output::{

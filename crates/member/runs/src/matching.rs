@@ -117,7 +117,23 @@ impl TransferSet {
 impl Matcher<'_> {
     /// For each row of `payments` that has a match, in file order, the newest one under its first rule.
     pub fn find_matches(&self, payments: &[&Payment]) -> Result<Vec<Match>> {
-        let queries = payments.iter().flat_map(|payment| iterate_queries(self.file, payment));
+        let queries = || payments.iter().flat_map(|payment| iterate_queries(self.file, payment));
+        let (rows, matches) = (&self.file.rows, self.run_queries(queries())?);
+        // Such a number counts the rows of each file, so a paid row may be in this one under another.
+        let is_reused_number = |Match { row_index, rule, saved }: &Match| {
+            let row = &rows[*row_index];
+            *rule == Rule::Id && row.has_numeric_id() && !saved.is_identical(row)
+        };
+        if !matches.iter().any(is_reused_number) {
+            return Ok(matches);
+        }
+        self.run_queries(queries().map(|(query, row_index)| {
+            let class = if rows[row_index].has_numeric_id() { Class::Row } else { query.class };
+            (Query { class, ..query }, row_index)
+        }))
+    }
+
+    fn run_queries(&self, queries: impl Iterator<Item = (Query, usize)>) -> Result<Vec<Match>> {
         let mut queries =
             queries.filter(|(query, _)| !self.is_repeat || query.rule.compares_ids()).collect_vec();
         queries.sort_unstable();

@@ -11,6 +11,8 @@ use crate::fingerprint::get_prefix;
 
 /// With 16 hexadecimal digits, this spells the id of a run that the user did not name.
 const GENERATED_PREFIX: &str = "run-";
+/// The last bytes of a generated id are a checksum of the others.
+const ID_CHECKSUM_START: usize = 6;
 /// Set in the first byte of a key's digest unless that starts with a time.
 const OPAQUE_KEY_BIT: u8 = 0x80;
 /// A key has the same first bytes in every namespace.
@@ -30,6 +32,18 @@ impl RunId {
     /// Of the run whose journal of release 1 starts with the request `first_id`.
     pub fn from_release_1_request(first_id: RequestId) -> Self {
         Self::compute("version 1 run", &first_id)
+    }
+
+    /// Ends with a checksum, which tells it from the id of a run of release 1.
+    pub fn generate(mut nonce: [u8; 8]) -> Self {
+        let checksum = Self::compute("generated run id", &&nonce[..ID_CHECKSUM_START]);
+        nonce[ID_CHECKSUM_START..].copy_from_slice(&checksum.0[ID_CHECKSUM_START..]);
+        Self(nonce)
+    }
+
+    /// False for an id that a release before 0.6.0 has generated.
+    pub fn is_generated(self) -> bool {
+        Self::generate(self.0) == self
     }
 
     pub fn compute(domain: &str, value: &impl BorshSerialize) -> Self {

@@ -6,6 +6,7 @@ use std::ops::Range;
 
 use itertools::Itertools;
 use silverbrook_types::{AccountId, Amount, Call, KeyDigest, Reference, Transfer, encode};
+use uuid::Uuid;
 
 use crate::row_id::{IdKind, RowId, count_id_calls, encode_ids, join_digests};
 use crate::{PaymentRow, RunName};
@@ -142,7 +143,11 @@ fn list_contents<'a>(rows: impl Iterator<Item = (&'a Transfer, Reference)>) -> V
 
 /// `None` also for a generated id.
 fn parse_row_id(row: &PaymentRow) -> Option<RowId> {
-    row.id.as_deref().filter(|text| parse_generated_id(text).is_none()).map(RowId::new)
+    let text = row.id.as_deref().filter(|text| parse_generated_id(text).is_none())?;
+    let mut id = RowId::new(text);
+    // The start of a strict id is often another strict id, but a UUID shows that it is complete.
+    id.recorded.is_strict &= !row.may_have_truncated_id || Uuid::try_parse(text).is_ok();
+    Some(id)
 }
 
 fn format_generated_id(key: KeyDigest, contents: KeyDigest) -> String {

@@ -216,7 +216,7 @@ fn find_identical_payment(
 ) -> Result<Option<SavedTransfer>> {
     let (row, mut found) = (&file.rows[row_index], None);
     // A bare number may only number the rows of each file, among which a fixed rent recurs.
-    let is_number = row.id.as_deref().is_some_and(|text| text.parse::<u64>().is_ok());
+    let is_number = row.has_numeric_id();
     let Some(id) = payment.get_row_id(row_index).filter(|id| id.recorded.is_strict && !is_number)
     else {
         return Ok(None);

@@ -182,6 +182,11 @@ impl SavedCall {
         Self { time, first_index: call.first_index, request_id, outcomes: call.outcomes }
     }
 
+    /// That of its first operation.
+    pub(crate) fn get_position(&self) -> i64 {
+        compute_position(self.time.height, self.first_index)
+    }
+
     pub fn is_applied(&self) -> bool {
         matches!(self.outcomes[..], [Outcome::Applied | Outcome::Opened(_), ..])
     }

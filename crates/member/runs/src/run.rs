@@ -9,9 +9,11 @@ use std::collections::HashMap;
 use std::time::Duration;
 
 use itertools::Itertools;
-use silverbrook_client::{DEFAULT_EXPIRY, UnpaidProof};
+use silverbrook_client::{DEFAULT_EXPIRY, UnpaidProof, UnpaidScope};
 use silverbrook_types::limits::{MAX_BATCH_OPERATIONS, MAX_REQUEST_CALLS, MAX_REQUEST_OPERATIONS};
-use silverbrook_types::{Call, Height, KeyDigest, Lane, LedgerClock, Outcome, RequestId, Timeline};
+use silverbrook_types::{
+    Call, Height, KeyDigest, Lane, LedgerClock, Operation, Outcome, RequestId, Timeline,
+};
 use tokio::time::Instant;
 
 use crate::check::{PaymentCheck, find_program_call};
@@ -37,7 +39,7 @@ const MAX_SEQUENTIAL_REQUESTS: usize = 8;
 #[derive(Clone, Debug)]
 pub struct RunOptions {
     pub intent: Intent,
-    /// Random. It becomes the name of a run that `intent` gives none.
+    /// Random. The name of a run that `intent` gives none is derived from it.
     pub nonce: [u8; 8],
     pub is_dry_run: bool,
     /// Sends the rows although only some of them would apply.
@@ -145,6 +147,15 @@ struct RunPayment<'a, L> {
     start: Option<LedgerTime>,
     /// For the next saved request.
     deadline: Instant,
+    /// No request that was signed before this command began has a later expiry.
+    earlier_expiry_ms: u64,
+}
+
+impl RunOptions {
+    /// Of each request.
+    fn get_lifetime(&self) -> Duration {
+        DEFAULT_EXPIRY.min(self.timeout / 2)
+    }
 }
 
 /// Fails only if it has sent nothing that executed or may execute. Calls `report_progress` with
@@ -156,7 +167,7 @@ pub async fn pay_run(
     options: &RunOptions,
     report_progress: impl Fn(usize),
 ) -> Result<RunResult> {
-    let name = options.intent.name.clone().unwrap_or(RunId(options.nonce).into());
+    let name = options.intent.name.clone().unwrap_or(RunId::generate(options.nonce).into());
     let (rows, keys, end) = (Vec::new(), Vec::new(), RunEnd::Finished);
     let result = RunResult {
         name,
@@ -198,9 +209,14 @@ pub async fn pay_run(
         turn: Turn::default(),
         start: None,
         deadline,
+        earlier_expiry_ms: ledger.compute_expiry_ms(DEFAULT_EXPIRY),
     };
     let end = loop {
-        match payment.plan_and_send(&report_progress).await.transpose() {
+        let end = match payment.plan_and_send(&report_progress).await {
+            Ok(Some(end)) => payment.exclude_earlier_attempts(end).await,
+            result => result,
+        };
+        match end.transpose() {
             Some(end) => break end,
             None if Instant::now() > payment.deadline => break Err(RunError::Contended),
             None => tracing::info!("another payment was made; checking the file again"),
@@ -307,6 +323,43 @@ impl<L: Ledger> RunPayment<'_, L> {
         Ok(None)
     }
 
+    /// Until a request of this command is saved, one of an earlier command may pay any row. So before `end` reports
+    /// rows as unsent or expired, this saves a placeholder with all guards. Returns `None` if that is preempted.
+    async fn exclude_earlier_attempts(&mut self, end: RunEnd) -> Result<Option<RunEnd>> {
+        let has_expired_all = |proof: &UnpaidProof| matches!(proof.get_scope(), UnpaidScope::Attempts { expiry_ms } if expiry_ms >= self.earlier_expiry_ms);
+        let is_final = match &end {
+            RunEnd::Expired(proof) | RunEnd::DeadlinePassed(proof) => has_expired_all(proof),
+            RunEnd::Partial => self.options.is_dry_run,
+            RunEnd::Finished | RunEnd::Unknown(_) | RunEnd::Failed(_) => true,
+        };
+        if is_final || self.options.intent.name.is_none() || !self.latencies.is_empty() {
+            return Ok(Some(end));
+        }
+        let mut calls = list_run_guards().map(create_empty_call).to_vec();
+        calls[0].operations.push(Operation::PLACEHOLDER);
+        let expiry_ms = self.ledger.compute_expiry_ms(self.options.get_lifetime());
+        let mut sender = Sender::new(self.ledger, Lane::Rows, self.check.time);
+        sender.start_request((), calls, expiry_ms, self.deadline)?;
+        let cause = match sender.wait_for_ends().await.remove(0).1 {
+            RequestEnd::Saved(..) => return Ok(Some(end)),
+            RequestEnd::Expired(proof) if has_expired_all(&proof) => return Ok(Some(end)),
+            RequestEnd::Preempted(_) => {
+                self.turn.record_loss();
+                return Ok(None);
+            }
+            RequestEnd::Expired(_) => "a request expired".to_owned(),
+            RequestEnd::Unknown(cause) => cause,
+        };
+        for row in &mut self.result.rows {
+            if matches!(row, RowState::Unsent(_) | RowState::Expired) {
+                *row = RowState::Unknown;
+            }
+        }
+        Ok(Some(RunEnd::Unknown(format!(
+            "an earlier attempt of this run may still execute: {cause}"
+        ))))
+    }
+
     /// Waits for the run's turn, and reads the ledger. Returns whether the plan is still current.
     async fn check_new_payments(&mut self) -> Result<bool> {
         let (index, after) = (self.index, self.check.time.height);
@@ -343,7 +396,7 @@ impl<L: Ledger> RunPayment<'_, L> {
         report_progress: impl Fn(usize),
     ) -> Result<Option<RunEnd>> {
         let (guard_keys, timeout) = (list_run_guards(), self.options.timeout);
-        let (lifetime, deadline_ms) = (DEFAULT_EXPIRY.min(timeout / 2), self.options.deadline_ms);
+        let (lifetime, deadline_ms) = (self.options.get_lifetime(), self.options.deadline_ms);
         let mut sender = Sender::new(self.ledger, Lane::Rows, self.check.time);
         let mut opening = Some(Header::Opening {
             name: self.result.name.clone(),
@@ -393,7 +446,7 @@ impl<L: Ledger> RunPayment<'_, L> {
                 }
                 if matches!(end, Some(RunEnd::Unknown(_))) {
                     // Until a request of this command is saved, one of an earlier command may pay any row.
-                    let is_new = self.result.name.id == RunId(self.options.nonce) && !is_overdue;
+                    let is_new = self.options.intent.name.is_none() && !is_overdue;
                     if !is_new && (self.latencies.is_empty() || sender.has_conflict) {
                         self.set_states(due, RowState::Unknown);
                     }

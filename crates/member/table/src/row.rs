@@ -44,9 +44,10 @@ impl Row<'_> {
         self.body.header.find_column(column).is_some()
     }
 
-    /// Whether the file ends in the value of `column`, without a line ending. A truncated file does.
+    /// Whether the file ends in the value of `column`, without a line ending or a closing quote. A truncated
+    /// file does.
     pub fn is_unterminated(&self, column: &str) -> bool {
-        !self.source.ends_with('\n')
+        !self.source.ends_with(['\n', '"'])
             && self.body.header.find_column(column) == self.record.len().checked_sub(1)
     }
 

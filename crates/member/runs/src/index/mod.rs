@@ -175,6 +175,16 @@ impl Index {
         self.read_value(query, (fingerprint.0, CALL_NAMESPACE))
     }
 
+    /// The applied calls with `key` from the position `start` on, newest first.
+    pub(crate) fn list_calls(&self, key: KeyDigest, start: i64) -> Result<Vec<StoredCall>> {
+        let fingerprint = Fingerprint::from_digest(key);
+        self.read_snapshot(|| self.check_fingerprints([fingerprint]))?;
+        let query = "SELECT value FROM fingerprints LEFT JOIN calls USING (position)
+                     WHERE fingerprint = ? AND namespace = ? AND fingerprints.position >= ?
+                     ORDER BY fingerprints.position DESC";
+        self.list_values(query, (fingerprint.0, CALL_NAMESPACE, start))
+    }
+
     pub(crate) fn find_transfer(&self, position: i64) -> Result<Option<SavedTransfer>> {
         self.read_value("SELECT value FROM transfers WHERE position = ?", [position])
     }

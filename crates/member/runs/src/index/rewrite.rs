@@ -22,6 +22,9 @@ const FORMAT_VERSION: u32 = 6;
 /// Transfers are rewritten this many at a time.
 const BATCH_SIZE: u32 = 1 << 18;
 
+/// The first five fields of [`Progress`].
+type Version4Progress = (Height, Height, LedgerTime, LedgerTime, Height);
+
 impl Index {
     /// Builds the fingerprints of this format from the stored payments. Earlier releases cannot read the result.
     pub(super) fn migrate_format(&self) -> Result<()> {
@@ -45,30 +48,15 @@ impl Index {
 
     /// Keeps the fingerprints, so a lost payment is still noticed.
     fn migrate_format_5(&self) -> Result<()> {
-        let (
-            lane_height,
-            feed_height,
-            gap,
-            feed_gap,
-            covered_height,
-            program_height,
-            gap_start,
-            migrated_height,
-        ) = self.read_value("SELECT value FROM progress", [])?.unwrap_or_default();
+        let (start, program_height, gap_start, migrated_height): (Version4Progress, _, _, _) =
+            self.read_value("SELECT value FROM progress", [])?.unwrap_or_default();
         let progress = Progress {
-            lane_height,
-            // The checked calls that validators keep are read again, for their keys.
-            feed_height: Height(0),
-            gap,
-            feed_gap,
-            covered_height,
             program_height,
             gap_start,
             migrated_height,
-            reread_height: feed_height,
-            name_gap: LedgerTime::default(),
+            reread_height: start.1,
             lacks_debits: true,
-            deletion_count: 0,
+            ..convert_progress(start)
         };
         let mut update = Update::new(self, progress);
         update.rewrite_transfers(|saved| {
@@ -90,17 +78,12 @@ impl Index {
             "DELETE FROM fingerprints; DELETE FROM fingerprint_sums;
                  DROP INDEX IF EXISTS runs_by_recorded_height",
         )?;
-        let (lane_height, feed_height, gap, feed_gap, covered_height) =
+        let stored: Version4Progress =
             self.read_value("SELECT value FROM progress", [])?.unwrap_or_default();
-        // With a `feed_height` of 0, the checked payments that validators keep are read again.
         let progress = Progress {
-            lane_height,
-            gap,
-            feed_gap,
-            covered_height,
-            program_height: feed_height,
-            migrated_height: feed_height,
-            ..Progress::default()
+            program_height: stored.1,
+            migrated_height: stored.1,
+            ..convert_progress(stored)
         };
         let mut update = Update::new(self, progress);
         update.rewrite_entries()?;
@@ -263,6 +246,11 @@ impl Update<'_> {
         let calls: Vec<(_, SavedCall)> = calls.try_collect()?;
         calls.into_iter().try_for_each(|(key, saved)| self.insert_call(key, &(saved, None)))
     }
+}
+
+/// With a `feed_height` of 0, the checked calls that validators keep are read again.
+fn convert_progress((lane_height, _, gap, feed_gap, covered_height): Version4Progress) -> Progress {
+    Progress { lane_height, gap, feed_gap, covered_height, ..Progress::default() }
 }
 
 /// The last height, from `after` on, through which the member's payments cannot be read again.

@@ -68,19 +68,27 @@ impl Index {
         Ok(is_found.then_some(gap))
     }
 
-    /// Whether release 1 began the run `id`, and this host has not read its journal.
-    pub(crate) fn lacks_release_1_journal(&self, id: RunId) -> Result<bool> {
-        let (mut last_request_id, mut is_lacking) = (None, false);
+    /// Whether release 1 may have begun the run `id`, and this host has not read its journal. The id is that of the
+    /// run's first request, but the feed omits a request that paid nothing. So any payment for which `may_be_row`
+    /// holds is a sign too.
+    pub(crate) fn lacks_release_1_journal(
+        &self,
+        id: RunId,
+        may_be_row: impl Fn(&SavedTransfer) -> bool,
+    ) -> Result<bool> {
+        let (mut last_request_id, mut is_lacking, mut has_journal) = (None, false, false);
         let query = "SELECT value FROM transfers ORDER BY position";
         self.visit_values(query, [], |saved: SavedTransfer| {
             let is_first_request = last_request_id.replace(saved.request_id)
                 != Some(saved.request_id)
                 && RunId::from_release_1_request(saved.request_id) == id;
-            is_lacking = is_first_request && saved.source == Source::Release1;
-            let is_done = is_first_request || !saved.is_from_release_1();
+            is_lacking |=
+                saved.source == Source::Release1 && (is_first_request || may_be_row(&saved));
+            has_journal = saved.is_from_release_1() && saved.get_run() == Some(id);
+            let is_done = has_journal || is_first_request || !saved.is_from_release_1();
             Ok(if is_done { ControlFlow::Break(()) } else { ControlFlow::Continue(()) })
         })?;
-        Ok(is_lacking)
+        Ok(is_lacking && !has_journal)
     }
 
     /// The height from which on `run` has sent only the file with `digest`. `None` if its last file was another.

@@ -147,7 +147,6 @@ async fn rejected_rows_of_an_earlier_release_are_paid_on_a_ledger_that_was_once_
 }
 
 #[tokio::test(start_paused = true)]
-#[ignore = "known failure: a truncated last id is another strict id, so a new name pays its row again"]
 async fn row_whose_id_was_truncated_is_not_paid_again_under_a_new_name() {
     let (host, text) = (Host::new(), "from,to,amount,id\n0,3,900,rent_4711\n");
     _ = host.submit_file("a", text.strip_suffix("11\n").unwrap()).await;

@@ -46,7 +46,7 @@ impl Host {
             allows_partial: command.contains("--allow-partial"),
             concurrency: command.contains("--concurrency").then_some(3),
             timeout: DAY,
-            deadline_ms: None,
+            deadline_ms: command.contains("--deadline").then_some(0),
         };
         let payment = pay_run(&self.ledger, &self.index, &file, &options, drop);
         let result = self.ledger.run_beside(payment).await.map_err(|error| error.to_string())?;

@@ -214,7 +214,6 @@ async fn reference_matches_what_a_file_makes_of_it_but_no_other_command() {
 }
 
 #[tokio::test(start_paused = true)]
-#[ignore = "known failure: a total row that also sums `from` and `to` is paid as a transfer"]
 async fn total_row_that_sums_the_account_columns_is_not_paid() {
     for total_row in [",,12", "1,7,12"] {
         let host = Host::new();

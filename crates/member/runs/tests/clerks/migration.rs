@@ -63,7 +63,6 @@ async fn run_is_refused_under_the_key_of_a_pruned_transfer_that_format_4_did_not
 }
 
 #[tokio::test(start_paused = true)]
-#[ignore = "known failure: a run of release 1 is recognized by its first request, which is in no feed if it paid nothing"]
 async fn run_of_release_1_whose_first_request_was_rejected_is_not_paid_again_on_another_host() {
     // Account 2 is empty, so its transfer is rejected.
     for first_payer in [0, 2] {

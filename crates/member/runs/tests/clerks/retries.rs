@@ -218,3 +218,44 @@ async fn no_flipped_bit_of_the_index_makes_a_paid_row_due() {
 fn index_opens_with_any_timeout() {
     assert!(Index::open(Path::new(":memory:"), Duration::MAX).is_ok());
 }
+
+#[tokio::test(start_paused = true)]
+async fn keyless_retry_of_an_interrupted_key_is_refused_after_an_equal_call_with_another_key() {
+    let (host, call) = (Host::new(), create_call(0, 3, 5, ""));
+    // An interrupted command has not recorded its result, like one on another host.
+    Host::connect(&host.ledger).send_transfer(&call, Some("a")).await.unwrap();
+    host.send_transfer(&call, Some("b")).await.unwrap();
+    let refusal = host.send_transfer(&call, None).await.unwrap_err();
+    assert!(refusal.contains("an equal command was applied"), "{refusal}");
+    host.send_transfer(&call, Some("a")).await.unwrap();
+    assert_eq!(host.ledger.get_balance(3), 10);
+    assert_eq!(host.send_transfer(&call, None).await, Ok(true));
+}
+
+#[tokio::test(start_paused = true)]
+async fn row_that_a_retry_reports_as_unpaid_is_not_paid_by_an_earlier_attempt() {
+    // The first retry has missed its deadline, and the second predicts a rejection.
+    for (flags, amount) in [("--deadline", 1), ("", 5)] {
+        let (host, text) = (Host::new(), format_file("0,3,5\n2,4,5"));
+        host.pay_with_key(2, 10, "");
+        host.ledger.delay_next_request(Duration::from_secs(8));
+        let attempt = tokio::time::timeout(Duration::from_secs(2), host.send_file("a", &text));
+        assert!(attempt.await.is_err());
+        host.ledger.execute_call(create_call(2, 8, amount + 1, ""));
+        host.ledger.delay_next_request(Duration::ZERO);
+        let retry = Host::connect(&host.ledger);
+        let (_, result) = retry.send_file(&format!("a {flags}"), &text).await.unwrap();
+        assert!(matches!(result.rows[0], RowState::Unsent(_)), "{flags}: {:?}", result.end);
+        host.ledger.drain_mempool().await;
+        assert_eq!(host.ledger.get_balance(3), 0, "{flags}: {:?}", result.end);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn skip_paid_holds_a_paid_row_whose_row_number_has_shifted() {
+    let host = Host::new();
+    host.expect_rows("a", "0,3,5,INV-1,1\n0,4,6,INV-2,2", Ok(2)).await;
+    let rows = "0,5,7,INV-3,1\n0,3,5,INV-1,2\n0,4,6,INV-2,3\n0,6,8,INV-4,4";
+    host.expect_rows("b --skip-paid", rows, Ok(1)).await;
+    assert_eq!([3, 4, 6].map(|account| host.ledger.get_balance(account)), [5, 6, 8]);
+}

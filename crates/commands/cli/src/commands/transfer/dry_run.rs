@@ -1,17 +1,18 @@
 //! The checks of a payment that a dry run makes too, and the prediction of `transfer`.
 
-use std::time::Duration;
-
 use anyhow::{anyhow, ensure};
 use serde_json::{Value, json};
 use silverbrook_client::{
     PredictedTransfer, Prediction, RequestSigner, Rfc3339Time, get_unix_time_ms,
 };
+use silverbrook_runs::{CallChecker, Turn};
 use silverbrook_submitter::ZeroLegs;
 use silverbrook_types::{Call, Height, Outcome};
 
+use super::SubmissionArguments;
 use crate::error::InputContext;
 use crate::files::print_json;
+use crate::paying::{PaymentContext, convert_error};
 use crate::session::Session;
 
 /// Fails if no payment of `signer` with `deadline` would be ordered now.
@@ -27,16 +28,21 @@ pub fn check_payable(
     Ok(())
 }
 
-/// Fails unless every transfer of `call` would apply.
+/// Fails unless `call` passes the payment check, and each of its transfers would apply.
 pub(super) async fn print_prediction(
     session: &Session,
     signer: &RequestSigner,
     mut call: Call,
-    timeout: Duration,
+    submission: &SubmissionArguments,
 ) -> anyhow::Result<()> {
-    let zero_legs = ZeroLegs::remove_from(&mut call);
+    let (zero_legs, timeout) = (ZeroLegs::remove_from(&mut call), submission.timeout);
     signer.check_rules(&call).with_input_context("cannot sign")?;
-    let operations = signer.check_operations(call.operations).with_input_context("cannot sign")?;
+    let operations =
+        signer.check_operations(call.operations.clone()).with_input_context("cannot sign")?;
+    let PaymentContext { ledger, index, .. } = &PaymentContext::open(session, signer, timeout)?;
+    let options = &submission.create_options();
+    let mut checker = CallChecker { ledger, index, call: &call, options, turn: Turn::default() };
+    checker.check_dry_run().await.map_err(convert_error)?;
     let predict =
         session.client.predict_transfers(signer.member(), &operations, Height(0), timeout);
     let Prediction { height, mut transfers } = predict.await?;

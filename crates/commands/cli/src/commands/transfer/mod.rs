@@ -124,7 +124,7 @@ impl Arguments {
         }
         if dry_run {
             check_payable(&session, &signer, submission.deadline)?;
-            return print_prediction(&session, &signer, call, timeout).await;
+            return print_prediction(&session, &signer, call, &submission).await;
         }
         submission.submit_call(&session, &signer, call).await
     }

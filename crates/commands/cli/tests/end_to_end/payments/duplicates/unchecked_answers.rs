@@ -1,4 +1,4 @@
-//! Answers that are given without the payment check, after `submit` has paid an invoice as the run `rent`.
+//! Answers that send no payment, after `submit` has paid an invoice as the run `rent`.
 
 use crate::gateway::runs::{expect_refusal, start_ready_gateway};
 use crate::gateway::tokens::add_token;
@@ -14,18 +14,17 @@ fn start_devnet_with_paid_run(workspace: &Workspace) -> Devnet {
 }
 
 #[test]
-#[ignore = "known failure: a look-up reads only the lane `keys`, so it answers 404 for the name of a paid run"]
 fn lookup_does_not_report_the_name_of_a_paid_run_as_unpaid() {
     let (_machine, workspace) = (lock_machine(), Workspace::new());
     let _devnet = start_devnet_with_paid_run(&workspace);
     let (_gateway, caller) = start_ready_gateway(&workspace, "data", "");
     expect_refusal(&caller, "rent", "", INVOICE, USED_NAME);
     let response = caller.get_json("/v1/submissions/rent");
-    assert_ne!(response["status"], 404, "{response}");
+    assert_eq!(response["status"], 409, "{response}");
+    assert_eq!(caller.get_json("/v1/submissions/other")["status"], 404);
 }
 
 #[test]
-#[ignore = "known failure: a token's refusal precedes the check of names, so its 403 calls the name of a paid run unpaid"]
 fn token_refusal_does_not_report_the_name_of_a_paid_run_as_unpaid() {
     let (_machine, workspace) = (lock_machine(), Workspace::new());
     let _devnet = start_devnet_with_paid_run(&workspace);
@@ -39,12 +38,10 @@ fn token_refusal_does_not_report_the_name_of_a_paid_run_as_unpaid() {
 }
 
 #[test]
-#[ignore = "known failure: `transfer --dry-run` skips the payment check, so it predicts a payment that is refused"]
 fn dry_run_does_not_predict_a_transfer_that_is_refused_as_a_duplicate() {
     let (_machine, workspace) = (lock_machine(), Workspace::new());
     let _devnet = start_devnet_with_paid_run(&workspace);
     let transfer = "transfer --cluster net --from 0 --to 1 --amount 650 --reference INV-18";
     workspace.expect_error(2, transfer, "resembles an earlier payment");
-    let output = workspace.run_command(&format!("{transfer} --dry-run"));
-    assert_ne!(output.code, 0, "{}", output.stdout);
+    workspace.expect_error(2, &format!("{transfer} --dry-run"), "resembles an earlier payment");
 }
