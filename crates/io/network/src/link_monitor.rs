@@ -6,6 +6,7 @@ use std::io;
 use std::time::Duration;
 
 use silverbrook_types::ValidatorIndex;
+use tokio::time::{Instant, sleep};
 
 const TICKS_PER_SILENCE_TIMEOUT: u32 = 3;
 /// A peer that accepts no write for five silence timeouts is disconnected, which frees its queues.
@@ -71,6 +72,19 @@ impl LinkMonitor {
             return Err(io::Error::other(format!("the peer read nothing for {delay:.1?}")));
         }
         Ok(!(has_written_frame || self.is_sparse && has_written))
+    }
+}
+
+/// When peers report this validator as silent, the log tells a stall of its threads from one of its network.
+pub(crate) async fn log_stalls(silence_timeout: Duration) {
+    let interval = silence_timeout / 4;
+    loop {
+        let started_at = Instant::now();
+        sleep(interval).await;
+        let delay = started_at.elapsed().saturating_sub(interval);
+        if delay >= silence_timeout / 2 {
+            tracing::warn!(delay_ms = delay.as_millis(), "the threads of the links did not run");
+        }
     }
 }
 

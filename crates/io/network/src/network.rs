@@ -17,6 +17,7 @@ use crate::counters::Counter;
 use crate::inbox::FairQueue;
 use crate::instances::{InstanceHistory, InstanceId};
 use crate::link::{accept_connections, maintain_peer};
+use crate::link_monitor::log_stalls;
 use crate::outbox::{OutboundFrame, Outbox};
 use crate::public::PublicServer;
 use crate::reassembly::Reassembly;
@@ -103,6 +104,7 @@ impl Network {
 
         let mut tasks = JoinSet::new();
         tasks.spawn(accept_connections(mesh.clone(), listener));
+        tasks.spawn(log_stalls(mesh.silence_timeout));
         for (receiver, peer) in receivers.into_iter().zip((0..).map(ValidatorIndex)) {
             if peer != mesh.index {
                 tasks.spawn(maintain_peer(mesh.clone(), peer, receiver));
