@@ -370,6 +370,9 @@ impl Shared {
             committee.size() - 1,
         );
         self.run_with_client(1, |client| {
+            if had_gaps && peer_wait.is_supply_too_slow() {
+                client.mark_pruned_gaps(committee.max_faulty())?;
+            }
             let repaired = client.repair_proofs(&*self.handles.proof_system, &is_interrupted);
             client
                 .backfill_history(committee.max_faulty(), min_answer_count, &is_interrupted)
@@ -379,6 +382,7 @@ impl Shared {
             let heights = format!("heights {} to {}", gap.start, gap.end.previous());
             return Err(SyncError::Unavailable(heights));
         } else if had_gaps {
+            *peer_wait = PeerWait::new(Instant::now());
             tracing::info!("backfill finished: the history is whole");
         }
         Ok(())

@@ -4,8 +4,9 @@
 //! 1. Heights that `f + 1` peers claim come first, newest first. No false claim delays them.
 //! 2. Then come those that any peer claims.
 //! 3. Heights that are still absent, and that `f + 1` peers have pruned, count as pruned here too,
-//!    once enough peers have answered and none is still supplying any. A later round still fetches
-//!    them, but no peer can turn them into gaps again, and so make this validator unready.
+//!    once enough peers have answered and none is still supplying any at a useful rate. A later
+//!    round still fetches them, but no peer can turn them into gaps again, and so make this
+//!    validator unready.
 //!
 //! One peer that never prunes must not fill the disk. So once that is low, a round omits the heights
 //! that the archivists hold or `f + 1` peers have pruned.
@@ -33,6 +34,10 @@ const GROUP_INTERVAL: Duration = Duration::from_millis(20);
 const DISCONNECTED_PEER_TIMEOUT: Duration = Duration::from_secs(30);
 /// The same for one that has been connected since. Rule B4 can pause a slow link for a minute.
 const CONNECTED_PEER_TIMEOUT: Duration = Duration::from_secs(120);
+/// Each supplied height pays for this much waiting, and at most `MAX_UNPAID_WAIT` may be unpaid. So a peer
+/// that alone holds pruned heights cannot keep the validator unready by supplying them slowly.
+const WAIT_PER_HEIGHT: Duration = Duration::from_millis(250);
+const MAX_UNPAID_WAIT: Duration = Duration::from_secs(600);
 
 type Inventories = HashMap<ValidatorIndex, Inventory>;
 
@@ -42,11 +47,18 @@ pub struct PeerWait {
     gaps_changed_at: Instant,
     /// Since `gaps_changed_at`. A long pause ends with a new connection.
     max_connected_count: usize,
+    /// Until `gaps_changed_at`.
+    unpaid_wait: Duration,
 }
 
 impl PeerWait {
     pub fn new(now: Instant) -> Self {
-        Self { gaps: Vec::new(), gaps_changed_at: now, max_connected_count: 0 }
+        Self {
+            gaps: Vec::new(),
+            gaps_changed_at: now,
+            max_connected_count: 0,
+            unpaid_wait: Duration::ZERO,
+        }
     }
 
     /// Call it before each round. `peer_count` includes the disconnected peers.
@@ -58,18 +70,39 @@ impl PeerWait {
         peer_count: usize,
     ) -> usize {
         if gaps != self.gaps {
-            *self = Self { gaps, ..Self::new(now) };
+            let count_heights = |gaps: &[Range<Height>]| -> u64 {
+                gaps.iter().map(|gap| gap.end.0 - gap.start.0).sum()
+            };
+            // An outage of any length counts as one wait, and a new gap starts afresh.
+            let wait = (now - self.gaps_changed_at).min(CONNECTED_PEER_TIMEOUT);
+            let supplied_count = count_heights(&self.gaps).checked_sub(count_heights(&gaps));
+            let paid_wait = supplied_count.map_or(Duration::MAX, |count| {
+                WAIT_PER_HEIGHT.saturating_mul(count.try_into().unwrap_or(u32::MAX))
+            });
+            let unpaid_wait = (self.unpaid_wait + wait).saturating_sub(paid_wait);
+            *self = Self { gaps, unpaid_wait, ..Self::new(now) };
         }
         self.max_connected_count = self.max_connected_count.max(connected_count);
         match now - self.gaps_changed_at {
+            _ if self.is_supply_too_slow() => 0,
             elapsed if elapsed < DISCONNECTED_PEER_TIMEOUT => peer_count,
             elapsed if elapsed < CONNECTED_PEER_TIMEOUT => self.max_connected_count,
             _ => 0,
         }
     }
+
+    /// A round may then never end by itself, so call [`Client::mark_pruned_gaps`] before it.
+    pub fn is_supply_too_slow(&self) -> bool {
+        self.unpaid_wait > MAX_UNPAID_WAIT
+    }
 }
 
 impl Client<'_> {
+    /// Step 3 without the wait for any single peer.
+    pub fn mark_pruned_gaps(&self, max_faulty: usize) -> Result<(), SyncError> {
+        self.mark_gaps_below(find_pruned_end(&self.collect_inventories(max_faulty)?, max_faulty))
+    }
+
     /// Keeps what it has fetched when it fails, and when `is_interrupted` ends it. Unless
     /// `min_answer_count` peers answer and supply what they claim, it marks nothing as pruned.
     pub fn backfill_history(
@@ -100,7 +133,14 @@ impl Client<'_> {
             let inherited_end = find_inherited_end(self.epochs, max_faulty);
             pruned_end = pruned_end.max(find_pruned_end(&inventories, 0).min(inherited_end));
         }
-        if inventories.len() >= min_answer_count && self.has_gap_below(pruned_end) {
+        if inventories.len() >= min_answer_count {
+            self.mark_gaps_below(pruned_end)?;
+        }
+        Ok(())
+    }
+
+    fn mark_gaps_below(&self, pruned_end: Height) -> Result<(), SyncError> {
+        if self.has_gap_below(pruned_end) {
             self.storage.mark_gaps_pruned(pruned_end)?;
             tracing::info!(first_height = %pruned_end, "peers have pruned the earlier history");
         }

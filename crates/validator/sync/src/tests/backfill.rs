@@ -199,7 +199,6 @@ fn peer_that_was_connected_is_awaited_for_longer_than_its_link_can_pause() {
 }
 
 #[test]
-#[ignore = "known failure: each supplied height restarts the wait of 2 minutes"]
 fn peer_that_supplies_one_height_in_100_seconds_is_not_awaited_for_an_hour() {
     let (started_at, peer_count) = (Instant::now(), 3);
     let mut wait = PeerWait::new(started_at);
@@ -209,6 +208,36 @@ fn peer_that_supplies_one_height_in_100_seconds_is_not_awaited_for_an_hour() {
         wait.count_awaited_peers(now, gaps, peer_count, peer_count) == peer_count
     });
     assert!(!is_awaited_throughout, "the slow peer still delays readiness after 3,600 s");
+}
+
+#[test]
+fn supply_is_too_slow_only_below_four_heights_a_second() {
+    // The last case has outages, each of which a burst follows.
+    for (interval_seconds, height_count, expected) in
+        [(30, 4, true), (30, 90, true), (30, 120, false), (7200, 480, false)]
+    {
+        let started_at = Instant::now();
+        let mut wait = PeerWait::new(started_at);
+        for round in 0..120 {
+            let now = started_at + Duration::from_secs(round * interval_seconds);
+            let gaps = std::iter::once(Height(1 + round * height_count)..Height(100_000)).collect();
+            wait.count_awaited_peers(now, gaps, 3, 3);
+        }
+        assert_eq!(wait.is_supply_too_slow(), expected, "{height_count} heights in each round");
+    }
+}
+
+#[test]
+fn slow_holder_is_overruled_only_by_enough_peers_and_its_heights_are_still_fetched() {
+    let source = Source::generate(250, None);
+    let (_directory, storage) = sync_storage(&source);
+    let mark = |peers| source.run_client(&storage, peers, |client| client.mark_pruned_gaps(1));
+    mark(&[PRUNED, HONEST, HONEST]).unwrap();
+    assert_eq!(storage.list_gaps()[0].start, Height(1));
+    mark(&[PRUNED, PRUNED, HONEST]).unwrap();
+    assert!(storage.list_gaps().iter().all(|gap| gap.start >= PRUNED_END));
+    run_backfill(&source, &storage, &[PRUNED, PRUNED, HONEST]);
+    assert_eq!(storage.list_absent(), []);
 }
 
 #[test]
