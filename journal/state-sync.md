@@ -60,3 +60,33 @@ keep 256 proofs below their aggregate, about 25 s, so that leaves room. It was n
 rate.
 
 Release 2 removed the budget per peer and rewrote backfill: see [backfill.md](backfill.md).
+
+## One sync is enough
+
+The estimate above left no room. At 29 heights a second, 256 proofs last 8.8 s, and 100 wiped validators on 2 vCPUs each needed a median of 34 s. Two whose logs were read took 16 and 38 s for their first sync. Each then needed another, with a new snapshot
+file, a new replica and a new read store. Three made six or seven in a row.
+
+**The limit.** A wiped validator needs a snapshot, and the 120 s of the deduplication window with a valid certificate for each height, because it will serve those. With 2 million accounts and 3,530 heights of
+1,035 transfers in 345 requests:
+
+| Work | Amount | Least time |
+| --- | --- | --- |
+| Bytes | 137 MB of batches, from many peers, and a snapshot of 20 MB from one | 1.3 s at 1 Gbit/s; the snapshot alone takes 31 round trips, up to 2 s |
+| Certificates | 3,530 pairing checks | 3.9 to 4.7 core-seconds |
+| Digests, receipt trees, decoding, the state tree and outcomes | | About 1 core-second, estimated |
+
+That is 2.5 to 2.9 s on 2 cores. One process on 2 cores of a busy machine, which also served the requests, took 3.9, 5.0, 6.1 and 6.5 s, and 0.4 s more to recover from storage. The pairings were 55% of its profile.
+So one pass was already near twice the limit, and the loss was in repeating it.
+
+| Change | Saves |
+| --- | --- |
+| After a pass of over 1 s, another fetches what the aggregate has gained, with the state in memory. It stops when a pass is no shorter than the last | Every later sync. The margin of proofs has to cover only the last pass and the rebuild, whatever the number of accounts |
+| The read store takes over the synced state | Reading and hashing the snapshot again, on one thread |
+| No snapshot if the own height is inside the window | 20 MB and the whole tree for a validator that was cut off for under 2 minutes, since it needs every batch anyway |
+| An aggregate is verified only if it is the highest so far | Up to 6 of 7 checks of 20 to 40 ms in each pass |
+| The tree is hashed on the verifying threads | It ran on one |
+
+Each pass checks its root against its aggregate before it installs anything. Only the first writes a snapshot. These changes were not timed one by one.
+
+**Not chosen.** A larger `proof_margin` only moves the limit, and 30 million accounts pass any affordable one. Checking only the last certificate and the hash chain would halve the CPU time, but would store
+signatures that a faulty peer has chosen, and later hand them to clients. Checking the certificates of a response together, with random weights, would save about 30% by count. It needs new pairing code, and was not built.
