@@ -45,9 +45,18 @@ impl Client {
             if quota == 0 {
                 return Ok(());
             } else if quota <= remaining {
+                let remedy = if table.state().quotas().iter().any(|&other| other > remaining) {
+                    "a member with a greater quota has opened an account".to_owned()
+                } else {
+                    format!(
+                        "the quorum has applied `--set-quota {}={}`",
+                        signer.member(),
+                        quota + remaining
+                    )
+                };
                 let detail = format!(
                     "a restart has retired the next {remaining} account numbers, and this member's quota is \
-                     {quota}; repeat the call once a member with a greater quota has opened an account"
+                     {quota}; repeat the call once {remedy}"
                 );
                 return Err(ClientError::Refused(Problem::new(ErrorCode::NotReady, detail)));
             }

@@ -1,5 +1,6 @@
 //! Whether a member approves a restart (rules D3, D4 and D8).
 
+use silverbrook_types::limits::MAX_ACCOUNTS;
 use silverbrook_types::{AccountId, Action, Ed25519PublicKey, Epoch, FinalityHeader, MemberIndex};
 
 use crate::losses::check_losses;
@@ -109,10 +110,11 @@ fn check_retired_accounts(
         matches!(loss.cause, LossCause::Seal(_) | LossCause::ArchiveOfEarlierRestart)
             && !restart.history.kept_epochs.list_restarts().is_empty()
     };
-    // Other members may have opened accounts after the known ones.
+    // Other members may have opened accounts after the known ones. No range ends above `MAX_ACCOUNTS`.
     let compute_min_end = |start: u32| {
         known_count
             .saturating_add(known_count.saturating_sub(start).min(DEFAULT_RETIRED_MARGIN) / 2)
+            .min(MAX_ACCOUNTS)
     };
     match restart.proposal.find_retired_accounts() {
         None if losses.0.iter().all(is_earlier) => Ok(()),

@@ -26,3 +26,23 @@ fn member_with_a_small_quota_opens_an_account_after_a_restart() {
     workspace.expect_json(0, &format!("open-account {CLUSTER} --member 1 --key open"));
     workspace.expect_json(0, &opening);
 }
+
+#[test]
+fn refusal_names_the_quota_that_opens_a_range_above_every_quota() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let (mut devnet, height) = start_with_backup(&workspace);
+    halt_ledger(&workspace, &devnet, height, &[0, 1, 2, 3]);
+    propose_restart(&workspace, 0);
+    complete_restart(&workspace, &mut devnet, CONSENT);
+    apply_change(&workspace, "--set-quota 0=9 --set-quota 1=9 --set-quota 2=9 --set-quota 3=9");
+
+    let opening = format!("open-account {CLUSTER} --member 2 --key open");
+    let refusal = workspace.run_command(&opening);
+    assert!(
+        refusal.code != 0 && refusal.stderr.contains("--set-quota 2=1009"),
+        "{}",
+        refusal.stderr
+    );
+    apply_change(&workspace, "--set-quota 2=1009");
+    assert_eq!(workspace.expect_json(0, &opening)["account"], 1008);
+}

@@ -11,6 +11,7 @@ use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use rayon::prelude::*;
 use silverbrook_recovery::*;
+use silverbrook_types::limits::MAX_ACCOUNTS;
 use silverbrook_types::*;
 
 use self::ledger::{
@@ -22,6 +23,7 @@ const DISASTER_COUNT: usize = 3;
 /// All proposals are within the lead that an approver's clock allows.
 const DISASTER_INTERVAL_MS: u64 = 15_000;
 const HOSTILE_ATTEMPT_COUNT: usize = 6;
+const RETIRED_MARGIN: u32 = 1;
 
 /// A planted bug.
 #[derive(Clone, Copy, PartialEq)]
@@ -38,6 +40,10 @@ enum Finding {
     AdmissionLostWithoutConsent,
     RetiredKeySignsRequest,
     RetiredKeyAwaitsUnfreeze,
+    /// An approver's profile shows a restart after which that number was free, or retired.
+    AccountNumberReused,
+    /// A proposal with the greatest `--retire-accounts` that the refusals name is refused for its range.
+    AdvisedRangeRefused,
     /// No consent covers a transfer key or a freeze.
     ChangeUndone(Field),
     /// The operator's guide promises a restart that undoes nothing, from a backup of the latest branch.
@@ -51,6 +57,7 @@ enum Finding {
     RestartWithoutDeclaration,
     RestartOfReplacedBranch,
     ConsentToUndoneChange,
+    RestartWithAdvisedRange,
 }
 
 struct Execution {
@@ -58,15 +65,19 @@ struct Execution {
     variant: Variant,
     /// The chains that members have named in their refusals.
     reported_chains: Vec<KnownChain>,
+    /// The greatest `--retire-accounts` that members have named in their refusals of one proposal.
+    advised_margin: Option<u32>,
     findings: BTreeSet<Finding>,
 }
 
+#[derive(Clone)]
 struct Attempt {
     base: Snapshot,
     chains: Vec<KnownChain>,
     validators: Option<Vec<ValidatorIndex>>,
     /// The probability that a member takes part.
     participation: f64,
+    retired_margin: u32,
 }
 
 fn list_validators(snapshot: &Snapshot) -> Vec<ValidatorIndex> {
@@ -159,17 +170,39 @@ impl Execution {
                     self.reported_chains.extend(chains);
                     return None;
                 }
+                Err(Refusal::ReusedAccount { count, .. }) => {
+                    self.advised_margin = self.advised_margin.max(Some(count));
+                    return None;
+                }
                 Err(Refusal::FinalizedHeight { .. }) => return None,
                 Err(refusal) => panic!("unexpected refusal: {refusal}"),
             }
         }
     }
 
-    /// Returns the restart if an approver installs it.
+    /// Returns the restart if an approver installs it. If refusals of its range prevent that, the proposer
+    /// follows their advice once.
     fn run_attempt(&mut self, attempt: Attempt) -> Option<ApprovedChange> {
-        let Attempt { base, chains, validators, participation } = attempt;
+        let change = self.run_proposal(attempt.clone());
+        let Some(retired_margin) = self.advised_margin.take().filter(|_| change.is_none()) else {
+            return change;
+        };
+        let change = self.run_proposal(Attempt { retired_margin, ..attempt });
+        // A member that has skipped the first proposal may know a greater number.
+        if self
+            .advised_margin
+            .take()
+            .is_some_and(|margin| margin <= retired_margin || attempt.participation == 1.0)
+        {
+            self.findings.insert(Finding::AdvisedRangeRefused);
+        }
+        change.inspect(|_| _ = self.findings.insert(Finding::RestartWithAdvisedRange))
+    }
+
+    fn run_proposal(&mut self, attempt: Attempt) -> Option<ApprovedChange> {
+        let Attempt { base, chains, validators, participation, retired_margin } = attempt;
         let delay_ms = self.ledger.rng.random_range(0..DISASTER_INTERVAL_MS);
-        let request = self.create_request(validators, delay_ms);
+        let request = DraftRequest { retired_margin, ..self.create_request(validators, delay_ms) };
         let restart = match create_draft(create_history(&base), &chains, request) {
             Err(Refusal::OtherValidators { .. }) => return None,
             draft => draft.unwrap(),
@@ -220,6 +253,14 @@ impl Execution {
             report(
                 Finding::HeightLostWithoutConsent,
                 known_height > Some(height).max(consent.discard_through),
+            );
+            let first_free =
+                |known: &Snapshot| known.epochs.get_latest().descriptor.get_retired_end();
+            let known_free = media.profile.as_ref().map(first_free);
+            report(
+                Finding::AccountNumberReused,
+                known_free >= Some(first_free(restarted))
+                    && known_free < Some(AccountId(MAX_ACCOUNTS)),
             );
             for &(owner, key) in
                 snapshots().chain(&media.key_records).flat_map(|known| &known.retired_keys)
@@ -314,11 +355,14 @@ impl Execution {
         let media = &self.ledger.media[index];
         let mut chains = if reads_chains { self.list_chains(media) } else { Vec::new() };
         chains.extend(self.reported_chains.iter().filter(|_| reads_reports).cloned());
+        // A later restart must be possible even after one that retires every number.
+        let retired_margin = if index == 0 && imports { MAX_ACCOUNTS } else { RETIRED_MARGIN };
         Attempt {
             base: media.archive.as_ref().filter(|_| imports).unwrap_or(&media.disk).clone(),
             chains,
             validators: bool::then(declares, || list_validators(&self.ledger.tip)),
             participation: 0.9,
+            retired_margin,
         }
     }
 
@@ -338,6 +382,7 @@ impl Execution {
             chains,
             validators: Some(validators.collect()),
             participation: 1.0,
+            retired_margin: RETIRED_MARGIN,
         }
     }
 
@@ -354,7 +399,7 @@ impl Execution {
             unix_ms: halt_ms + delay_ms,
             may_discard_heights: true,
             account_count: 1,
-            retired_margin: 0,
+            retired_margin: RETIRED_MARGIN,
             known_account_count: 0,
         }
     }
@@ -386,8 +431,13 @@ impl Execution {
 
 fn run_execution(variant: Variant, seed: u64) -> BTreeSet<Finding> {
     let ledger = Ledger::new(StdRng::seed_from_u64(seed), 4);
-    let mut execution =
-        Execution { ledger, variant, reported_chains: Vec::new(), findings: BTreeSet::new() };
+    let mut execution = Execution {
+        ledger,
+        variant,
+        reported_chains: Vec::new(),
+        advised_margin: None,
+        findings: BTreeSet::new(),
+    };
     (0..DISASTER_COUNT).all(|_| execution.run_disaster());
     execution.findings
 }
@@ -408,6 +458,7 @@ fn restart_keeps_or_names_every_known_height_and_revives_no_retired_key() {
         RestartWithoutDeclaration,
         RestartOfReplacedBranch,
         ConsentToUndoneChange,
+        RestartWithAdvisedRange,
     ];
     assert_eq!(executions.flatten().collect::<BTreeSet<_>>(), expected.into());
 }
