@@ -19,6 +19,8 @@ pub struct Committee {
     epoch: Epoch,
     restart_digest: Option<Digest>,
     follows_binding_restart: bool,
+    /// The members whose approvals this copy of that restart holds. Other copies may hold others.
+    restart_approvers: Arc<[ValidatorIndex]>,
     /// In increasing order.
     validators: Arc<[ValidatorIndex]>,
     /// Of the last height before the epoch.
@@ -75,6 +77,7 @@ impl Committee {
             epoch,
             restart_digest,
             follows_binding_restart: false,
+            restart_approvers: Arc::default(),
             validators,
             start_certificate,
             sealing_leader,
@@ -101,6 +104,10 @@ impl Committee {
             epoch: self.epoch.next(),
             restart_digest: restart_digest.or(self.restart_digest),
             follows_binding_restart: restart_digest.is_some(),
+            restart_approvers: (seal.changes.iter().filter(|_| restart_digest.is_some()))
+                .flat_map(|change| &change.approvals)
+                .map(|approval| approval.member.into())
+                .collect(),
             start_certificate: Arc::new(last_certificate),
             sealing_leader: Some(seal.leader),
             newcomers: admitted.chain(seal.iterate_rekeyed()).collect(),
@@ -128,6 +135,11 @@ impl Committee {
     /// Whether the epoch begins with a restart to which its signatures are bound.
     pub fn follows_binding_restart(&self) -> bool {
         self.follows_binding_restart
+    }
+
+    /// Empty unless the epoch begins with a restart to which its signatures are bound.
+    pub fn get_restart_approvers(&self) -> &[ValidatorIndex] {
+        &self.restart_approvers
     }
 
     pub fn domain(&self) -> SigningDomain {

@@ -139,6 +139,8 @@ impl Consensus {
 
     /// Rule D5. A validator reports only if it holds nothing that the restart discards. So no disk has
     /// a later saved height if every quorum includes a continuous reporter, or if all have reported.
+    /// A record from a host's image looks continuous, so a permit also waits for every approver: any of
+    /// them may already have voted under the restart.
     fn is_restart_confirmed(&self) -> bool {
         let (record, Rejoin { reporters, continuous_reporters, .. }) =
             (self.record(), &self.rejoin);
@@ -150,8 +152,10 @@ impl Consensus {
                 || (record.restart_permit.as_ref())
                     .is_some_and(|permit| permit.absent_validators.contains(validator))
         };
+        let awaits_approver = record.restart_permit.is_some()
+            && !self.committee.get_restart_approvers().iter().copied().all(is_accounted_for);
         self.has_quorum_reported()
-            && (continuous_count > self.committee.max_faulty()
+            && (continuous_count > self.committee.max_faulty() && !awaits_approver
                 || self.committee.validators().all(is_accounted_for))
     }
 

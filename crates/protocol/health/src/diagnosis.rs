@@ -206,7 +206,7 @@ impl<'a> Diagnoser<'a> {
             } else if self.assessment.observations.is_at_restart && self.count_recovering() > 0 {
                 summary = format!(
                     "No quorum: after the restart, the ledger resumes once all {count} validators run, \
-                     or a quorum of which {} kept their voting records. {RESTART_WAIT_ADVICE}.",
+                     or all approvers in a quorum of which {} kept their voting records. {RESTART_WAIT_ADVICE}.",
                     count - quorum + 1
                 );
             } else if self.is_recovery_impossible() {

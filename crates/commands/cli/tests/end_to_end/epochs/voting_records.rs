@@ -194,16 +194,21 @@ pub(super) fn check_ledger_waits(workspace: &Workspace, devnet: &Devnet, index: 
 
 #[test]
 fn hosts_that_are_restored_from_images_and_approve_again_get_no_second_vote() {
-    check_restored_hosts(false);
+    check_restored_hosts(false, true);
 }
 
 #[test]
-#[ignore = "known failure: a rolled-back voting log looks intact, and with the lost one it exceeds the fault budget"]
 fn host_whose_image_has_its_old_voting_log_gets_no_second_vote() {
-    check_restored_hosts(true);
+    check_restored_hosts(true, true);
 }
 
-fn check_restored_hosts(has_voting_log: bool) {
+#[test]
+#[ignore = "known failure: without the holder's approval, a rolled-back voting log confirms the restart"]
+fn host_whose_image_has_its_old_voting_log_gets_no_second_vote_without_the_holders_approval() {
+    check_restored_hosts(true, false);
+}
+
+fn check_restored_hosts(has_voting_log: bool, has_holders_approval: bool) {
     let (_machine, workspace) = (lock_machine(), Workspace::new());
     let devnet = workspace.start_devnet("--accounts 8");
     devnet.kill_validators(&[0, 1, 2, 3]);
@@ -234,6 +239,9 @@ fn check_restored_hosts(has_voting_log: bool) {
             fs::remove_file(workspace.get_path(&path)).unwrap();
         }
         workspace.expect_json(0, &format_approval(index));
+    }
+    if !has_holders_approval {
+        fs::remove_file(workspace.get_path("0.json")).unwrap();
     }
     let _validators = [1, 2, 3].map(start_validator);
     check_ledger_waits(&workspace, &devnet, 3);
