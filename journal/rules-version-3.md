@@ -18,7 +18,31 @@ The range covers 1,000 numbers beyond all that the proposer knows of, and an app
 so a proposer cannot retire a live account. **Cost:** the first opener spends that much of its quota, reads the table of accounts, sends four more requests, and owns that many empty accounts. Members that skip at once open up to 250 more each.
 At first a member with a small quota spent all of it, and got no account. It is now refused until another has skipped the range.
 
-A member's index is not retired, because the state root commits to the number of members. Only a quorum assigns one, and `change propose` refuses to give a discarded one to another name if its profile or a kept seal shows the first.
+### Why the range is still a margin
+
+Take two disasters that leave the same disks, backups and profiles: in one the lost heights opened nothing, and in the other `k` accounts. The circuit gives the next opener the next number, and a payment names only a number.
+So a restart is safe only if it retires every `k` that the rules allow, or payments name more. A second look found no such rule whose cost is below that of the bug. Only the first row was run.
+
+| Option | Verdict |
+| --- | --- |
+| Retire the sum of the remaining quotas | Sound unless a lost seal raised one, and `propose` now prints it. Not the default: it spends every member's whole quota, and at the defaults for 400 members it is 40 million accounts, 2.5 GB on each validator |
+| A rule limits openings to a burst and a rate, and the restart retires what the lost time allows | At one opening a second, a member needs 28 hours for its default quota, and a restart from a backup of yesterday retires 86,400 numbers. Voters know no quota, so they would count attempts, and a member without quota could use up everybody's rate. A rate for each member multiplies the range by 400. Ledgers under rules versions 1 and 2 would still need the margin |
+| A ceiling that only a quorum raises, which its approvers record | Sound, but it is a second quota, with a change by 267 members for each block of accounts |
+| Each validator records the count outside `data_dir` before it votes | The supplied unit lets a validator write nowhere else, and a lost host loses that file too |
+| New accounts get public numbers that differ from their index | Every reader uses one number for both, and four spare bits cannot keep unknown branches apart |
+
+What was built narrows one case: the proposer's record of its approved restarts now moves the range above that of a discarded restart, without a profile.
+
+### Member indexes
+
+An index is not retired, because the state root commits to the number of members. But unlike an account number, it is assigned by a quorum of admin keys. So each approver records it beside that key,
+and refuses to give it to another name on a later timeline. Two quorums share f + 1 members, so no surviving `data_dir` or profile is needed. The change file carries the index and the timeline, because an offline approver has no chain.
+**Cost:** an admission that was approved and abandoned before a restart needs `--reuse-index` after it. Approvers that have lost the file, or whose key is on a read-only medium, cannot object.
+
+### Grant ids
+
+An id came from the request's signing digest, so a repeated key created a grant that the repeated end no longer named. It now comes from the call's key and the terms.
+An owner can get one id twice only with the same key, account, grantee, expiry and lock.
 
 ## Grants in a restart
 
@@ -47,11 +71,6 @@ checks each batch against a table that has seen no outcome since the last seal. 
 
 ## Limits that stay
 
-**A member that is absent from a restart** may alone have the record of a key change, so its old key works until it returns. Suspending the key of each member that has not approved cannot follow from the chain:
-installers hold different sets of approvals, which is why a restart's identity omits them. Suspending every key until its member confirms it would, but it takes a seal for each member, and stops every member whose admin key is offline.
-This was analysed, and not built.
+[An absent member's key](bugs/known-k65-absent-members-revocation.md) and [a host's image](bugs/restart-image-approves-twice.md) are narrowed, and their entries say what remains.
 
-**A host that returns from an image** has the same bytes as one that crashed at the time of the image. No test of the host's own state can tell them apart, and in a restart its peers' records are the ones that are lost.
-It needs a counter outside the host.
-
-**Circuit 1** allows only rules version 1, and a restart does not switch the circuit. Retired accounts are denied there too, because the restart itself is in the chain. A paused gateway can still pay a key again.
+**Circuit 1** allows only rules version 1, and a restart does not switch the circuit. Retired accounts are denied there too, and requests name the timeline, because the restart itself is in the chain.

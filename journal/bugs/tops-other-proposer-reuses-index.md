@@ -4,6 +4,6 @@
 
 **Cause.** The others knew the admission only from their epoch caches, which are deleted after such a restart.
 
-**Fix.** Each approver whose profile knows a discarded admission stores that chain in `key-changes-*`. A proposer that never knew it is still not refused, which `discarded_index_is_not_reused_by_a_proposer_without_its_record` marks.
+**Fix.** Each approver whose profile knows a discarded admission stores that chain in `key-changes-*`. That missed a proposer that never knew it. So each approver of an admission also [records the index beside its admin key](../rules-version-3.md#member-indexes), and refuses to give it to another name after a restart.
 
-**Test.** `approver_of_a_restart_remembers_the_admission_that_it_discards`.
+**Tests.** `approver_of_a_restart_remembers_the_admission_that_it_discards`, `discarded_index_is_not_reused_by_a_proposer_without_its_record`.

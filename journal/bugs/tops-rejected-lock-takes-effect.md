@@ -6,4 +6,12 @@
 
 **Fix.** The finalized table marks such a grant, each seal and restart removes it, and no read shows it to its grantee. Until then it still binds the account, because no verdict may depend on an outcome of its own epoch. Only a holder of the owner's key can cause that, with a program of its own.
 
-**Test.** `rejected_lock_on_an_account_that_is_opened_later_ends_with_the_revocation`.
+**Open.** A voter orders a lock and a later debit before it knows whether the account existed, so it gives both cases one verdict. These were considered, and not built:
+
+| Option | Verdict |
+| --- | --- |
+| An opening ends its member's unproved grants | A debtor could free a true lock |
+| Verdicts use the outcomes from 64 heights earlier, which every voter has | The lock still binds for those heights, and a state sync must carry their outcomes |
+| Voters track the account count and the quotas | Sound. It makes them part of the ordering state, which every sync, restore and header must then carry |
+
+**Tests.** `rejected_lock_on_an_account_that_is_opened_later_ends_with_the_revocation`. `rejected_lock_does_not_bind_an_account_that_is_opened_later` is a known failure.

@@ -12,7 +12,9 @@ use silverbrook_types::{
     ValidatorSigner,
 };
 
+use crate::approved_numbers::ApprovedNumbers;
 use crate::change_file::ChangeFile;
+use crate::seal_files::get_parent;
 
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -55,6 +57,12 @@ impl Approver {
         let key = TransferKey::from_seed(&read_key_file(transfer_path, KeyKind::Transfer)?);
         let keys = ValidatorKeys::from_seed(&read_key_file(validator_path, KeyKind::Validator)?);
         Ok(Self { key, key_path: transfer_path.to_owned(), validator_keys: Some(keys) })
+    }
+
+    /// Signs a change other than a restart, after it has checked and recorded the admissions.
+    pub fn approve_change(&self, change: &ChangeFile) -> Result<ApprovalFile, InputError> {
+        ApprovedNumbers::record_approval(&get_parent(&self.key_path), change, 0)?;
+        Ok(self.sign_change(change))
     }
 
     pub fn sign_change(&self, change: &ChangeFile) -> ApprovalFile {

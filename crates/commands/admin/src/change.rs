@@ -137,7 +137,7 @@ impl ApproveArguments {
         let approval =
             match self.restart.select_step(&change, &self.file.change, session.as_ref())? {
                 Some(step) => step.approve_restart(&approver, self.first_approval).await?,
-                None => approver.sign_change(&change),
+                None => approver.approve_change(&change)?,
             };
         output.commit_value(&approval)?;
         print_json(

@@ -13,6 +13,8 @@ use silverbrook_types::{
     Action, Authority, ChangeProposal, Digest, EpochState, FormatVersion, GenesisRoot,
 };
 
+use crate::approved_numbers::NewIndexes;
+
 const HOUR_MS: u64 = 3_600_000;
 
 #[derive(Serialize, Deserialize)]
@@ -24,6 +26,8 @@ pub(crate) struct ChangeFile {
     /// For a restart: the epoch chain, and the certificate of the height that it names.
     #[serde(default, with = "hex", skip_serializing_if = "Vec::is_empty")]
     pub restart_proof: Vec<u8>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub new_indexes: Option<NewIndexes>,
 }
 
 #[derive(Clone, Copy, clap::Args)]
@@ -65,6 +69,7 @@ impl ChangeFile {
             genesis_root,
             proposal,
             restart_proof: Vec::new(),
+            new_indexes: None,
         })
     }
 

@@ -6,7 +6,7 @@ use itertools::Itertools;
 use serde_json::{Value, json};
 use silverbrook_cli_support::files::print_json;
 use silverbrook_cli_support::session::Session;
-use silverbrook_types::{ApprovalSignature, ApprovedChange, CertifiedSeal, EpochHistory};
+use silverbrook_types::{Action, ApprovalSignature, ApprovedChange, CertifiedSeal, EpochHistory};
 
 use crate::description::{convert_time, describe_actions, flatten_seals};
 
@@ -44,7 +44,7 @@ fn describe_sealed_change(
             },
         })
     });
-    json!({
+    let mut change = json!({
         "epoch": link.seal.epoch.next(),
         "height": header.height,
         "time": convert_time(descriptor.clock.to_unix_ms(header.timestamp_ms)),
@@ -54,5 +54,23 @@ fn describe_sealed_change(
         "actions": proposal.actions,
         "approvers": approvers.collect_vec(),
         "is_seal_discarded": is_discarded,
-    })
+    });
+    let undone =
+        proposal.actions.iter().filter(|action| is_discarded && is_undone(action)).collect_vec();
+    if !undone.is_empty() {
+        change["undone_actions"] = json!(undone);
+    }
+    change
+}
+
+/// Whether a restart that keeps the seal of `action` lacks its effect all the same (rule D8).
+fn is_undone(action: &Action) -> bool {
+    matches!(
+        action,
+        Action::AddMember(_)
+            | Action::SetQuota(_)
+            | Action::SetSetting { .. }
+            | Action::SetRulesVersion { .. }
+            | Action::SwitchCircuit
+    )
 }

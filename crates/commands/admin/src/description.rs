@@ -23,6 +23,10 @@ pub(crate) fn describe_change(
         format!("Change {}\nto the ledger {}:\n", change.compute_digest(), change.genesis_root);
     let descriptions = describe_actions(proposal, descriptor);
     descriptions.iter().for_each(|description| _ = writeln!(text, "  - {description}"));
+    if change.new_indexes.as_ref().is_some_and(|indexes| indexes.allows_reuse) {
+        text +=
+            "  - A new member may get the index of one whose admission a restart has discarded.\n";
+    }
     let approvers = match (proposal.authority, descriptor.filter(|_| is_latest)) {
         (Authority::Member(member), _) => name_member(descriptor, member),
         (Authority::Quorum, None) => "more than two thirds of the members".into(),
@@ -167,7 +171,8 @@ fn describe_action(
         }
         Action::DiscardHeights { retired_accounts: AccountRange { start, end } } => format!(
             "End every unlocked grant, and retire the {} account numbers from {start} on. An account, a lock \
-             or the end of a lock that was saved above the restart's height is lost.",
+             or the end of a lock that was saved above the restart's height is lost. A member that does not \
+             approve pays again only after it has replaced its transfer key.",
             end.0.saturating_sub(start.0)
         ),
         Action::Restart { height, header_digest, time_repair } => format!(

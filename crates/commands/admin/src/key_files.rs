@@ -77,7 +77,7 @@ impl MemberKeyFiles {
         } else {
             Approver::load_online_keys(&self.transfer, &self.validator)
         };
-        Ok((format!("the approval of {:?}", record.name), approver?.sign_change(change)))
+        Ok((format!("the approval of {:?}", record.name), approver?.approve_change(change)?))
     }
 }
 

@@ -5,6 +5,7 @@
 //! have stored the seal that retires it; a retired key is never installed again.
 
 mod approval;
+mod approved_numbers;
 mod archivists;
 pub mod change;
 mod change_file;

@@ -19,6 +19,7 @@ use silverbrook_types::{
     ValidatorKeys, is_valid_member_name,
 };
 
+use crate::approved_numbers::{ApprovedNumbers, NewIndexes};
 use crate::change_file::{ChangeFile, ValidityArguments, open_optional_session, write_output};
 use crate::description::{describe_change, describe_new_member};
 use crate::restart::DraftArguments;
@@ -116,7 +117,14 @@ impl ProposeArguments {
         if !self.reuse_index {
             check_new_indexes(&session, &actions)?;
         }
+        let new_indexes = NewIndexes::new(&latest, &actions, self.reuse_index);
         let change = ChangeFile::new(&latest, Authority::Quorum, actions, self.validity)?;
+        let change = ChangeFile { new_indexes, ..change };
+        let members = latest.descriptor.iterate_members().filter(|_| change.new_indexes.is_some());
+        for directory in members.map(|(member, _)| session.get_member_directory(member)).unique() {
+            ApprovedNumbers::read_record(&directory, change.genesis_root)?
+                .check_admissions(&change)?;
+        }
         publish_proposal(&change, &latest.descriptor, &self.output)
     }
 }

@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 
 use itertools::Itertools;
 use silverbrook_cli_support::epoch_cache::EpochCache;
-use silverbrook_cli_support::error::{InputContext, InputError, ensure_input};
+use silverbrook_cli_support::error::{InputContext, InputError};
 use silverbrook_cli_support::files::{read_file, write_file};
 use silverbrook_cli_support::session::Session;
 use silverbrook_cli_support::state_directory::assign_owner;
@@ -13,6 +13,7 @@ use silverbrook_types::{
     Action, BinaryFormat, CertifiedSeal, ChangeProposal, Epoch, EpochHistory, MemberIndex,
 };
 
+use crate::approved_numbers::check_same_member;
 use crate::submission::AppliedChange;
 
 /// Holds a vector of chains from genesis. There are several only after a restart has discarded a seal.
@@ -81,12 +82,7 @@ pub(crate) fn check_new_indexes(session: &Session, actions: &[Action]) -> Result
         }
         for latest in chains.iter().map(EpochHistory::get_latest) {
             let earlier = latest.descriptor.get_member(member).map_or(name, |record| &record.name);
-            ensure_input!(
-                earlier == name,
-                "{name:?} would get the index {member}, which {earlier:?} had in heights that a restart has \
-                 discarded, so a repeated grant would reach the wrong member. Admit {earlier:?} first, or give \
-                 --reuse-index once every member has dropped its calls to that index"
-            );
+            check_same_member(member, name, earlier)?;
         }
     }
     Ok(())

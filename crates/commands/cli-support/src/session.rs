@@ -428,6 +428,8 @@ impl Session {
                 "member {} is frozen, so validators refuse its requests",
                 signer.member()
             );
+        } else if let Err(error) = latest.members.check_key_is_confirmed(signer.member()) {
+            tracing::warn!("{error}");
         }
         ensure_input!(
             member.is_none_or(|member| member == signer.member()),

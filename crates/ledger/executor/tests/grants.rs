@@ -314,6 +314,17 @@ fn rejected_lock_does_not_bind_an_account_that_is_opened_later() {
 }
 
 #[test]
+#[ignore = "known failure: without a second account, no row shows the owner of account 0"]
+fn grant_on_the_only_account_is_rejected_unless_its_owner_signs() {
+    let mut ledger = Ledger::new();
+    ledger.model.ledger.accounts.truncate(1);
+    let ReferenceLedger { accounts, quotas } = ledger.model.ledger.clone();
+    ledger.state = State::new(accounts, quotas).unwrap();
+    let outcomes = ledger.execute_operations(OTHER, &[create_grant(0, GRANTEE, EXPIRY_MS, true)]);
+    assert_ne!(outcomes[0].as_str(), "applied");
+}
+
+#[test]
 #[ignore = "known failure: rules version 2 reports a foreign lock as applied, and suspends no deposits"]
 fn rules_version_2_rejects_a_foreign_lock_and_suspends_deposits() {
     let mut ledger = Ledger::with_rules(2);

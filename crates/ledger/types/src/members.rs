@@ -1,13 +1,15 @@
 //! The members of one epoch, which sign requests and approve changes.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use crate::keys::EpochKeys;
 use crate::limits::{MIN_EPOCH_MS, RULES_VERSION};
 use crate::{
-    AccountId, AccountRange, ApprovedChange, CertifiedSeal, ChangeError, Epoch, EpochDescriptor,
-    FinalityHeader, GenesisDescriptor, GenesisRoot, Height, LedgerId, MemberIndex, Request,
-    RequestScheme, RestartEffects, Rules, RulesError, Seal, SealError, TimelineId, ValidatorIndex,
+    AccountId, AccountRange, Action, ApprovedChange, CertifiedSeal, ChangeError, Epoch,
+    EpochDescriptor, FinalityHeader, GenesisDescriptor, GenesisRoot, Height, LedgerId, MemberIndex,
+    Request, RequestError, RequestScheme, RestartEffects, Rules, RulesError, Seal, SealError,
+    TimelineId, ValidatorIndex,
 };
 
 /// Cheap to clone.
@@ -23,6 +25,8 @@ pub struct MemberRegistry {
     pub(crate) rules_version: u16,
     pub(crate) timeline_id: Option<TimelineId>,
     retired_accounts: Arc<[AccountRange]>,
+    /// See [`Self::check_key_is_confirmed`].
+    unconfirmed_members: Arc<BTreeSet<MemberIndex>>,
     /// With the first height of the epoch, if that follows a restart.
     restart_effects: Option<(Height, Arc<RestartEffects>)>,
     scheme: Arc<dyn RequestScheme>,
@@ -52,6 +56,7 @@ impl MemberRegistry {
             rules_version: RULES_VERSION,
             timeline_id: None,
             retired_accounts: Arc::default(),
+            unconfirmed_members: Arc::default(),
             restart_effects: None,
             scheme,
         }
@@ -87,6 +92,7 @@ impl MemberRegistry {
     ) {
         self.rules_version = next.rules_version;
         self.retired_accounts = next.retired_accounts[..].into();
+        self.update_unconfirmed_members(&link.seal);
         let height = link.header().height.next();
         if link.seal.find_restart().is_some()
             && self.get_rules().is_ok_and(|rules| rules.applies_restarts)
@@ -99,6 +105,31 @@ impl MemberRegistry {
             effects.clock = next.clock.clone();
             self.restart_effects = Some((height, Arc::new(effects)));
         }
+    }
+
+    fn update_unconfirmed_members(&mut self, seal: &Seal) {
+        let unconfirmed = Arc::make_mut(&mut self.unconfirmed_members);
+        for ApprovedChange { proposal, approvals } in &seal.changes {
+            if proposal.find_retired_accounts().is_some() {
+                unconfirmed.extend((0..self.member_count as u16).map(MemberIndex));
+            }
+            if proposal.keeps_membership() {
+                approvals.iter().for_each(|approval| _ = unconfirmed.remove(&approval.member));
+            }
+            for action in &proposal.actions {
+                if let Action::SetTransferKey { member, .. } = action {
+                    unconfirmed.remove(member);
+                }
+            }
+        }
+    }
+
+    /// Rule D11. Fails if `member` has neither approved the last restart that may discard heights, nor
+    /// approved a restart or replaced its transfer key since. Validators hold different approvals of one
+    /// restart, so this decides only whether to accept a request from a client, and never a vote.
+    pub fn check_key_is_confirmed(&self, member: MemberIndex) -> Result<(), RequestError> {
+        let is_confirmed = !self.unconfirmed_members.contains(&member);
+        is_confirmed.then_some(()).ok_or(RequestError::UnconfirmedKey(member))
     }
 
     pub(crate) fn get_restart_effects(&self, height: Height) -> Option<&RestartEffects> {
@@ -139,7 +170,7 @@ impl MemberRegistry {
     }
 
     /// The timeline that a request with keys must name. `None` until the first restart under rules
-    /// version 2, so that the seal of those rules invalidates no request.
+    /// version 2, or that may discard heights, so that the seal of those rules invalidates no request.
     pub fn get_timeline_id(&self) -> Option<TimelineId> {
         self.timeline_id
     }

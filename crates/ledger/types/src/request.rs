@@ -131,6 +131,11 @@ pub enum RequestError {
          may have been rotated or revoked, or the member frozen"
     )]
     Signature(MemberIndex),
+    #[error(
+        "no approval of the ledger's restart by member {0} is known, and the discarded heights may have \
+         revoked its transfer key; validators refuse its requests until `rotate-key --key transfer`"
+    )]
+    UnconfirmedKey(MemberIndex),
     #[error("request expired at {expiry_ms}; the time is {now_ms}")]
     Expired { expiry_ms: u64, now_ms: u64 },
     #[error("expiry {expiry_ms} is more than {MAX_EXPIRY_MS} ms after the time {now_ms}")]
@@ -218,7 +223,13 @@ impl Request {
         let references = self.extension.iter().flat_map(|extension| &extension.references);
         let versions = (self.operations.iter().map(Operation::get_rules_version))
             .chain(references.map(|(_, text)| text.get_rules_version()));
-        rules.check_active(versions.fold(self.fields.get_rules_version(), u16::max))?;
+        // A restart that may discard heights binds requests to its timeline, also on circuit 1.
+        let is_exempt = |field: &RequestField| {
+            matches!(field, RequestField::Timeline(_)) && members.get_timeline_id().is_some()
+        };
+        let fields = self.fields.iter().filter(|field| !is_exempt(field));
+        let versions = versions.chain(fields.map(RequestField::get_rules_version));
+        rules.check_active(versions.fold(1, u16::max))?;
         if !(1..=rules.max_request_operations).contains(&self.operations.len()) {
             return Err(RequestError::OperationCount(self.operations.len()));
         }

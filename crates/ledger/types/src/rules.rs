@@ -27,6 +27,8 @@ pub struct Rules {
     pub proves_grant_owners: bool,
     /// Whether a restart has [`RestartEffects`](crate::RestartEffects) on grants and notices.
     pub applies_restarts: bool,
+    /// See [`GrantId::compute_from_key`](crate::GrantId::compute_from_key).
+    pub derives_grant_ids_from_keys: bool,
 }
 
 const RULES_1: Rules = Rules {
@@ -39,6 +41,7 @@ const RULES_1: Rules = Rules {
     pipeline_depth: 0,
     proves_grant_owners: false,
     applies_restarts: false,
+    derives_grant_ids_from_keys: false,
 };
 const RULES_2: Rules = Rules {
     version: 2,
@@ -49,8 +52,13 @@ const RULES_2: Rules = Rules {
     pipeline_depth: 2,
     ..RULES_1
 };
-const RULES_3: Rules =
-    Rules { version: 3, proves_grant_owners: true, applies_restarts: true, ..RULES_2 };
+const RULES_3: Rules = Rules {
+    version: 3,
+    proves_grant_owners: true,
+    applies_restarts: true,
+    derives_grant_ids_from_keys: true,
+    ..RULES_2
+};
 const TEST_RULES: Rules = Rules {
     version: TEST_RULES_VERSION,
     max_request_operations: TEST_RULES_REQUEST_OPERATIONS,

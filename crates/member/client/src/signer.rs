@@ -56,7 +56,7 @@ impl RequestSigner {
         let latest = self.client.epochs().get_latest();
         match latest.descriptor.get_member(self.member).is_ok_and(|member| member.is_frozen) {
             true => Err(ClientError::Frozen),
-            false => Ok(()),
+            false => Ok(latest.members.check_key_is_confirmed(self.member)?),
         }
     }
 

@@ -1,5 +1,5 @@
 //! Decides what the restart of a halted ledger contains, and whether a member approves and installs it.
-//! `crates/protocol/recovery/README.md` numbers the rules, D1 to D9.
+//! `crates/protocol/recovery/README.md` numbers the rules, D1 to D11.
 //!
 //! Invariants: nothing here performs I/O or reads a clock; every height in a member's [`Evidence`] is
 //! kept, or is covered by its consent; no transfer key that this evidence shows as retired is in force

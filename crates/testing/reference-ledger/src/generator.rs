@@ -63,12 +63,13 @@ impl GrantGenerator {
         }
     }
 
-    /// Lets later operations name the grants that `request` would create.
+    /// Lets later operations name the grants that `request` would create under the latest rules.
     pub fn record_request(&mut self, genesis_root: GenesisRoot, request: &Request) {
         for (offset, operation) in request.operations.iter().enumerate() {
             if let Operation::CreateGrant { terms, .. } = *operation {
                 let digest = request.get_signing_digest(genesis_root);
-                let id = GrantId::compute(request.key.member, digest, offset);
+                let id = GrantId::compute_from_key(request, offset)
+                    .unwrap_or_else(|| GrantId::compute(request.key.member, digest, offset));
                 self.recent.push_front(Grant::new(id, terms));
             }
         }

@@ -61,12 +61,10 @@ impl LedgerWithGrants {
         for group in request.operations.split_inclusive(|operation| !operation.is_linked()) {
             let start = outcomes.len();
             for (index, &operation) in group.iter().enumerate() {
-                let compute_id = || {
-                    GrantId::compute(
-                        signer,
-                        request.get_signing_digest(genesis_root),
-                        start + index,
-                    )
+                let (offset, uses_keys) = (start + index, self.rules_version >= 3);
+                let compute_id = || match GrantId::compute_from_key(request, offset) {
+                    Some(id) if uses_keys => id,
+                    _ => GrantId::compute(signer, request.get_signing_digest(genesis_root), offset),
                 };
                 let outcome = match operation {
                     Operation::Transfer(transfer) => self.debit_own_account(signer, transfer),

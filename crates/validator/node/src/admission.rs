@@ -64,6 +64,9 @@ pub(crate) fn run_admission(handles: &Handles, queue: &Receiver<(SignedRequest, 
         let mut submissions = Vec::new();
         for (result, reply) in results.into_iter().zip(replies) {
             let look_up = || look_up_new_request(handles, reply.summary);
+            let result = result.and_then(|request| {
+                members.check_key_is_confirmed(request.request.key.member).map(|()| request)
+            });
             match result.map(|request| (request, metrics.measure_stage("request_lookup", look_up)))
             {
                 Ok((request, accepted @ (Admission::Undecided | Admission::Unsearched))) => {
@@ -79,6 +82,7 @@ pub(crate) fn run_admission(handles: &Handles, queue: &Receiver<(SignedRequest, 
                 }
                 Err(
                     error @ (RequestError::WrongTimeline
+                    | RequestError::UnconfirmedKey(_)
                     | RequestError::IdExpiry { .. }
                     | RequestError::Rules(_)),
                 ) => {

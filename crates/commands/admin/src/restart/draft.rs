@@ -18,15 +18,16 @@ use silverbrook_recovery::{
 use silverbrook_storage::StoredLedger;
 use silverbrook_types::limits::MAX_MEMBERS;
 use silverbrook_types::{
-    Authority, Digest, FormatVersion, GenesisRoot, KeyPurpose, MemberIndex, NewValidatorKey,
-    ValidatorIndex, ValidatorKeys, encode,
+    AccountRange, Authority, Digest, FormatVersion, GenesisRoot, KeyPurpose, MemberIndex,
+    NewValidatorKey, ValidatorIndex, ValidatorKeys, encode,
 };
 
 use super::convert_refusal;
 use super::proof::{AccountCountProof, RestartProof, VerifiedProof};
 use super::validator::MemberMedia;
+use crate::approved_numbers::ApprovedNumbers;
 use crate::change_file::{ChangeFile, ValidityArguments, write_output};
-use crate::seal_files::read_chains;
+use crate::seal_files::{get_parent, read_chains};
 
 #[derive(clap::Args)]
 pub(crate) struct DraftArguments {
@@ -86,6 +87,7 @@ impl DraftArguments {
             genesis_root: restart.history.kept_epochs.genesis_root(),
             proposal: restart.proposal.clone(),
             restart_proof,
+            new_indexes: None,
         };
         Ok((change, restart))
     }
@@ -130,18 +132,30 @@ impl DraftArguments {
         // The next member that opens an account first opens the retired ones, against its quota.
         let max_quota = state.quotas().iter().copied().max().unwrap_or(0);
         let default_margin = (max_quota / 2).min(DEFAULT_RETIRED_MARGIN);
+        let approved =
+            ApprovedNumbers::read_record(&get_parent(media.config_path), epochs.genesis_root())?;
         let request = DraftRequest {
             may_discard_heights: self.finalized_only
                 || self.retire_accounts.is_some()
                 || !stored.has_complete_record,
             account_count: state.account_count(),
             retired_margin: self.retire_accounts.unwrap_or(default_margin),
-            known_account_count: media.read_account_count(),
+            known_account_count: media.read_account_count().max(approved.account_count),
             validators,
             validity_ms: validity.get_duration_ms(),
             unix_ms: get_unix_time_ms(),
         };
-        Ok((create_draft(history, &chains, request).map_err(convert_refusal)?, encode(&proof)))
+        let restart = create_draft(history, &chains, request).map_err(convert_refusal)?;
+        let total_quota: u64 = state.quotas().iter().copied().map(u64::from).sum();
+        if let Some(AccountRange { start, end }) = restart.proposal.find_retired_accounts()
+            && u64::from(end.0.saturating_sub(start.0)) < total_quota
+        {
+            tracing::info!(
+                "the quotas allowed the lost heights to open {total_quota} accounts. If a member knows an \
+                 account numbered {end} or higher, propose again with a greater --retire-accounts"
+            );
+        }
+        Ok((restart, encode(&proof)))
     }
 
     fn add_keys(

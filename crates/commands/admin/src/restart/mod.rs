@@ -26,8 +26,9 @@ pub(crate) use self::draft::{Draft, DraftArguments};
 use self::proof::VerifiedProof;
 use self::validator::{MemberMedia, StoppedValidator};
 use crate::approval::{ApprovalFile, Approver, select_approvals, select_valid_files};
+use crate::approved_numbers::ApprovedNumbers;
 use crate::change_file::ChangeFile;
-use crate::seal_files::{record_chain, write_chains};
+use crate::seal_files::{get_parent, record_chain, write_chains};
 use crate::submission::AppliedChange;
 
 /// That of `deploy/silverbrook-gateway.service`.
@@ -160,6 +161,9 @@ impl RestartStep<'_> {
         {
             record_chain(session.state_directory.get_path(), session.client.epochs());
         }
+        let next = restart.derive_descriptor(restart.history.get_last_header().timestamp_ms);
+        let account_count = next.map_err(convert_refusal)?.count_used_numbers();
+        ApprovedNumbers::record_approval(&get_parent(media.config_path), change, account_count)?;
         let evidence = ApprovalEvidence { has_intact_record, signed_headers };
         directory.record_restart_approval(index, epochs, &approved_restarts, evidence, || {
             media.open_approval_log(config, epochs, index).write_restarts(&approved_restarts)
@@ -301,9 +305,9 @@ fn report_losses(restart: &Restart, losses: &Losses) {
 
 fn report_next_step(config_path: &Path, epochs: &EpochHistory) {
     tracing::info!(
-        "start the validator with `silverbrook node --config {}`. The ledger resumes once a quorum \
-         runs in which {} validators have kept their voting records, or once all run that \
-         --without-validator does not name. {RESTART_WAIT_ADVICE}",
+        "start the validator with `silverbrook node --config {}`. The ledger resumes once all run that \
+         --without-validator does not name. If {} of them have kept their voting records, it waits only \
+         for a quorum and for the approvers. {RESTART_WAIT_ADVICE}",
         config_path.display(),
         epochs.get_latest().committee.max_faulty() + 1
     );

@@ -317,8 +317,9 @@ impl EpochState {
                 height,
             )
         });
-        if timeline != self.timeline && members.get_rules().is_ok_and(|rules| rules.binds_timeline)
-        {
+        let binds_timeline = members.get_rules().is_ok_and(|rules| rules.binds_timeline)
+            || members.has_retired_accounts();
+        if timeline != self.timeline && binds_timeline {
             members.timeline_id = Some(timeline.compute_id());
         }
         Ok(Self {

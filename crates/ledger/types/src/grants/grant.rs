@@ -5,11 +5,11 @@ use std::io;
 use borsh::{BorshDeserialize, BorshSerialize};
 use silverbrook_crypto::define_bytes;
 
-use crate::{AccountId, Digest, MemberIndex};
+use crate::{AccountId, Digest, MemberIndex, Request};
 
 define_bytes!(
     /// The owner's index in 2 bytes, and 14 bytes of a digest of the creating operation. So an id
-    /// locates its grant, and an old debit cannot use a later grant on the same account.
+    /// locates its grant, and an old debit cannot use a later grant with another key or other terms.
     GrantId[16]
 );
 
@@ -60,6 +60,16 @@ impl GrantId {
         let mut bytes = Digest::compute("grant id", &(signing_digest, offset as u32)).truncate();
         bytes[..2].copy_from_slice(&owner.0.to_be_bytes());
         Self(bytes)
+    }
+
+    /// The id of a new grant by the operation at `offset` in `request` from rules version 3 on, if its call
+    /// has a key. A repeat after a restart gets the same id, which the repeated debits and ends name.
+    pub fn compute_from_key(request: &Request, offset: usize) -> Option<Self> {
+        let (range, call) =
+            request.iterate_call_views().find(|(range, _)| range.contains(&offset))?;
+        let terms = request.operations.get(offset)?.get_grant_terms()?;
+        let digest = Digest::compute("keyed grant", &(call.key?, terms));
+        Some(Self::compute(request.key.member, digest, offset - range.start))
     }
 
     /// An id from a caller may name a member that does not exist.

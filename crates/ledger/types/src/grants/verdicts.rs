@@ -81,6 +81,7 @@ impl GrantTable {
             Ok(rules) if rules.proves_grant_owners => Verdict::GrantedIfOwner,
             _ => Verdict::Granted,
         };
+        let uses_keys = members.get_rules().is_ok_and(|rules| rules.derives_grant_ids_from_keys);
         suspended_owners.iter().for_each(|&owner| update.end_unlocked(owner));
         let (mut verdicts, mut first_index) = (Vec::new(), 0);
         for request in batch.requests.iter().map(|signed| &signed.request) {
@@ -107,7 +108,9 @@ impl GrantTable {
                     }
                     Operation::CreateGrant { terms, .. } => {
                         may_have_lock = true;
-                        let new_id = GrantId::compute(signer, *signing_digest, offset);
+                        let new_id = (GrantId::compute_from_key(request, offset)
+                            .filter(|_| uses_keys))
+                        .unwrap_or_else(|| GrantId::compute(signer, *signing_digest, offset));
                         let result = update.check_creation(new_id, terms, timestamp_ms);
                         Some(result.map_or_else(Verdict::Denied, create_verdict))
                     }

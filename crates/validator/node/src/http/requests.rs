@@ -172,7 +172,7 @@ fn convert_key_error(error: KeyError) -> ApiError {
 
 fn convert_request_error(error: RequestError) -> ApiError {
     let code = match error {
-        RequestError::Signature(_) => ErrorCode::InvalidSignature,
+        RequestError::Signature(_) | RequestError::UnconfirmedKey(_) => ErrorCode::InvalidSignature,
         RequestError::ExpiryTooLate { .. } => ErrorCode::ExpiryTooLate,
         // The id's first request may have been saved within the conflict window.
         RequestError::IdExpiry { expiry_ms, id_expiry_ms }

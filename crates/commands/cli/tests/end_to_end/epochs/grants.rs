@@ -14,7 +14,7 @@ use crate::gateway::{CREATE, start_gateway};
 use crate::harness::{Workspace, lock_machine};
 use crate::storage::pruning::start_devnet_with_snapshots;
 
-fn format_expiry(days: i64) -> String {
+pub fn format_expiry(days: i64) -> String {
     format!("--expires-at {}", Timestamp::now() + SignedDuration::from_hours(24 * days))
 }
 

@@ -169,7 +169,7 @@ fn validator_that_lacks_the_restart_answers_no_search_from_its_discarded_heights
     });
     workspace.expect_json(
         0,
-        &format!("transfer {CLUSTER} --from 3 --to 7 --amount 1 --reference INV-1"),
+        &format!("transfer {CLUSTER} --from 0 --to 3 --amount 1 --reference INV-1"),
     );
     drop(validators);
 

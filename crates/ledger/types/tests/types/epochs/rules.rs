@@ -17,10 +17,14 @@ impl TestChain {
     }
 
     fn restart_from_genesis(&self, proposed_at_ms: u64) -> EpochHistory {
+        self.restart_with_actions(&[Action::BindSignatures { proposed_at_ms }])
+    }
+
+    fn restart_with_actions(&self, later_actions: &[Action]) -> EpochHistory {
         let mut link = self.create_restart(Vec::new(), &derive_key("admin", 0));
         let actions = &mut std::sync::Arc::make_mut(&mut link.seal).changes[0].proposal.actions;
         actions.truncate(1);
-        actions.push(Action::BindSignatures { proposed_at_ms });
+        actions.extend_from_slice(later_actions);
         let reader = self.create_reader();
         reader.append_trusted_seals(&[link]).unwrap();
         reader
@@ -196,6 +200,24 @@ fn request_with_a_key_is_valid_only_on_its_own_timeline() {
 }
 
 #[test]
+#[ignore = "known failure: voters accept the request, so a faulty validator can have it ordered"]
+fn request_of_a_member_that_is_absent_from_a_restart_is_invalid() {
+    let chain = TestChain::with_rules(limits::RULES_VERSION, Digest::default()).unwrap();
+    let retired_accounts = AccountRange { start: AccountId(0), end: AccountId(0) };
+    let restarted = chain.restart_with_actions(&[
+        Action::BindSignatures { proposed_at_ms: 1 },
+        Action::KeepMembership { seals: Vec::new(), validators: None },
+        Action::DiscardHeights { retired_accounts },
+    ]);
+    let (absent, members) = (MemberIndex(3), &restarted.get_latest().members);
+    assert_eq!(members.check_key_is_confirmed(absent), Err(RequestError::UnconfirmedKey(absent)));
+    let key = RequestKey { member: absent, id: RequestId::default() };
+    let request = Request::new(key, 0, vec![Operation::OpenAccount]);
+    let signed = request.sign(restarted.genesis_root(), &derive_key("transfer", 3));
+    assert!(find_error(&restarted, &signed).is_some());
+}
+
+#[test]
 fn restart_under_rules_1_invalidates_no_request() {
     let chain = TestChain::with_rules(1, Digest::default()).unwrap();
     let restarted = chain.restart_from_genesis(1);
@@ -204,12 +226,16 @@ fn restart_under_rules_1_invalidates_no_request() {
 }
 
 #[test]
-#[ignore = "known failure: on circuit 1, a request with a key from before a restart stays valid"]
 fn request_with_a_key_from_before_a_restart_is_invalid_on_circuit_1() {
     let chain = TestChain::with_rules(1, CIRCUIT_1_PARAMETERS).unwrap();
     let signed = sign_request(&chain.create_reader(), true);
-    assert_eq!(
-        find_error(&chain.restart_from_genesis(1), &signed),
-        Some(RequestError::WrongTimeline)
-    );
+    let retired_accounts = AccountRange { start: AccountId(0), end: AccountId(0) };
+    let restarted = chain.restart_with_actions(&[
+        Action::BindSignatures { proposed_at_ms: 1 },
+        Action::DiscardHeights { retired_accounts },
+    ]);
+    assert_eq!(find_error(&restarted, &signed), Some(RequestError::WrongTimeline));
+    let renewed = sign_request(&restarted, true);
+    assert_eq!(find_error(&restarted, &renewed), None);
+    assert!(restarted.verify_past_request(renewed).is_ok());
 }

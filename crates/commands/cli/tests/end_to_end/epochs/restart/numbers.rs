@@ -2,7 +2,7 @@
 
 use serde_json::json;
 
-use crate::epochs::grants::{expect_debit, give_grant};
+use crate::epochs::grants::{expect_debit, format_expiry, give_grant};
 use crate::epochs::members::add_validator;
 use crate::epochs::restart::{
     delete_data_directories, format_approval, format_config_path, format_proposal,
@@ -12,7 +12,9 @@ use crate::epochs::restart_evidence::{
     complete_restart, halt_ledger, list_profile_caches, start_with_backup,
 };
 use crate::epochs::restart_key_changes::{CONSENT, lose_later_heights, propose_with_changes_of};
-use crate::epochs::{CLUSTER, apply_change, audit_ledger, rotate_key, submit_transfer};
+use crate::epochs::{
+    CLUSTER, apply_change, audit_ledger, create_profile, rotate_key, submit_transfer,
+};
 use crate::gateway::{CREATE, start_gateway};
 use crate::harness::{Workspace, lock_machine};
 
@@ -31,7 +33,7 @@ fn payment_to_a_discarded_account_reaches_no_new_owner() {
         workspace.expect_json(0, &opening)["account"].as_u64().unwrap()
     };
     let format_payment =
-        |to: u64| format!("transfer {CLUSTER} --from 3 --to {to} --amount 5 --key pay-{to}");
+        |to: u64| format!("transfer {CLUSTER} --from 4 --to {to} --amount 5 --key pay-{to}");
     assert_eq!([1, 2].map(open_account), [8, 9]);
     workspace.expect_json(0, &format_payment(8));
     halt_ledger(&workspace, &devnet, submit_transfer(&workspace, 0, ""), &[0, 1, 2, 3]);
@@ -86,6 +88,11 @@ fn second_restart_from_the_same_backup_retires_more_and_a_waiting_opening_skips_
     // The profile shows the first restart, but no longer the account.
     let counter = format!("net/used-accounts-{:.16}", devnet.get_genesis_root());
     std::fs::remove_file(workspace.get_path(&counter)).unwrap();
+    // So does the proposer's record of its approvals.
+    propose_restart(&workspace, 0);
+    assert!(workspace.read_file("restart.json").contains("\"end\": 2009"));
+    let record = format!("net/validator-0/approved-numbers-{:.16}", devnet.get_genesis_root());
+    std::fs::remove_file(workspace.get_path(&record)).unwrap();
     let approval = format!("{} --cluster net {CONSENT}", format_approval(1));
     for count in [1000, 1001] {
         submit_proposal(&workspace, &format!("{} --retire-accounts {count}", format_proposal(0)));
@@ -112,9 +119,30 @@ fn grant_that_ended_in_discarded_heights_stays_ended() {
         expect_debit(&workspace, account, Some(id), "no_grant");
     }
     expect_debit(&workspace, 6, Some(&stolen), "applied");
-    let deposit = format!("transfer {CLUSTER} --from 3 --to 6 --amount 5");
+    let deposit = format!("transfer {CLUSTER} --from 4 --to 6 --amount 5");
     assert_eq!(workspace.expect_json(1, &deposit)["status"], "deposits_suspended");
     expect_debit(&workspace, 1, Some(&give_grant(&workspace, 1, false)), "applied");
+    audit_ledger(&workspace, &devnet, 0);
+}
+
+#[test]
+fn repeated_keys_end_the_grant_that_they_create_again() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let (mut devnet, _) = start_with_backup(&workspace);
+    let terms = format!("--account 1 --grantee 0 {}", format_expiry(30));
+    let creation = format!("grant create {CLUSTER} {terms} --key create");
+    let id = workspace.expect_json(0, &creation)["grant_id"].as_str().unwrap().to_owned();
+    let end = format!("grant end {CLUSTER} --member 1 --grant-id {id} --key end");
+    workspace.expect_json(0, &end);
+    lose_later_heights(&workspace, &devnet);
+    propose_restart(&workspace, 0);
+    complete_restart(&workspace, &mut devnet, CONSENT);
+    submit_transfer(&workspace, 0, "");
+
+    assert_eq!(workspace.expect_json(0, &creation)["grant_id"], id);
+    expect_debit(&workspace, 1, Some(&id), "applied");
+    workspace.expect_json(0, &end);
+    expect_debit(&workspace, 1, Some(&id), "no_grant");
     audit_ledger(&workspace, &devnet, 0);
 }
 
@@ -191,6 +219,8 @@ fn member_whose_admission_was_discarded_cannot_rejoin_with_its_revoked_key() {
         "change propose --cluster net --output again.json --add-member net/validator-4/member.json";
     workspace.expect_json(0, admission);
     workspace.expect_error(2, &format!("change apply again.json {CLUSTER}"), "retired key");
+    let history = workspace.expect_json(0, "change history --cluster net");
+    assert!(history["changes"][0]["undone_actions"][0]["add_member"].is_object(), "{history}");
 }
 
 #[test]
@@ -225,7 +255,6 @@ fn discarded_index_needs_consent_for_another_member_and_blocks_no_later_restart(
 }
 
 #[test]
-#[ignore = "known failure: a restart undoes a revocation of which only an absent member has the record"]
 fn key_that_an_absent_member_revoked_does_not_pay_after_a_restart() {
     let (_machine, workspace) = (lock_machine(), Workspace::new());
     let (mut devnet, _) = start_with_backup(&workspace);
@@ -233,12 +262,16 @@ fn key_that_an_absent_member_revoked_does_not_pay_after_a_restart() {
     lose_later_heights(&workspace, &devnet);
     propose_restart(&workspace, 0);
     complete_restart(&workspace, &mut devnet, CONSENT);
-    let theft = workspace.run_command(&format!("transfer {CLUSTER} --from 3 --to 4 --amount 1"));
+    submit_transfer(&workspace, 0, "");
+    let transfer = "transfer --cluster net --from 3 --to 4 --amount 1 --timeout 10";
+    let theft = workspace.run_command(transfer);
     assert_ne!(theft.code, 0, "{}", theft.stdout);
+    assert!(theft.stderr.contains("rotate-key --key transfer"), "{}", theft.stderr);
+    rotate_key(&workspace, 3, "transfer");
+    submit_transfer(&workspace, 3, "");
 }
 
 #[test]
-#[ignore = "known failure: a proposer without a record of a discarded admission reuses its index"]
 fn discarded_index_is_not_reused_by_a_proposer_without_its_record() {
     let (_machine, workspace) = (lock_machine(), Workspace::new());
     let (mut devnet, _) = start_with_backup(&workspace);
@@ -257,6 +290,19 @@ fn discarded_index_is_not_reused_by_a_proposer_without_its_record() {
     let admission =
         "change propose --cluster net --output again.json --add-member stranger/member.json";
     workspace.expect_error(2, admission, "--reuse-index");
+
+    // This proposer has no key either, so the approvers object, without a profile or a network.
+    let profile = create_profile(&workspace, &devnet, "other-host", 1);
+    let admission = admission.replace("--cluster net", &profile);
+    let approval =
+        "change approve again.json --admin-key net/validator-2/admin.key --output own.json";
+    workspace.expect_json(0, &admission);
+    workspace.expect_error(2, approval, "--reuse-index");
+    for accepted in [format!("{admission} --reuse-index"), admission.replace("stranger", "market")]
+    {
+        workspace.expect_json(0, &accepted);
+        workspace.expect_json(0, approval);
+    }
 }
 
 #[test]
@@ -295,5 +341,5 @@ fn payment_to_a_discarded_account_beyond_the_retired_numbers_reaches_no_new_owne
     submit_proposal(&workspace, &format!("{} --retire-accounts 1", format_proposal(0)));
     complete_restart(&workspace, &mut devnet, CONSENT);
     submit_transfer(&workspace, 0, "");
-    assert_ne!(open_account(3), discarded);
+    assert_ne!(open_account(0), discarded);
 }

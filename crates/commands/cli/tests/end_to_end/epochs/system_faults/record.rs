@@ -17,7 +17,7 @@ use crate::epochs::restart::{
 };
 use crate::epochs::restart_evidence::{complete_restart, halt_ledger};
 use crate::epochs::restart_key_changes::CONSENT;
-use crate::epochs::{CLUSTER, submit_transfer, wait_until_voting};
+use crate::epochs::{CLUSTER, rotate_key, submit_transfer, wait_until_voting};
 use crate::gateway::{CREATE, Caller, RESTART, start_gateway_in};
 use crate::harness::{BINARY, Process, Workspace, lock_machine};
 
@@ -57,7 +57,9 @@ struct Record<'a> {
     /// The owner that the last opening of each account reported.
     owners: Vec<(u64, u64)>,
     grants: Vec<(String, u64)>,
-    /// Including those that ended in discarded heights.
+    /// By the index of the call: the id that it got when it created a grant.
+    created_ids: HashMap<usize, String>,
+    /// Including those that ended in discarded heights, until a repeated key creates them again.
     ended_ids: Vec<String>,
 }
 
@@ -138,7 +140,15 @@ impl Record<'_> {
                 self.owners.push((result["account"].as_u64().unwrap(), member))
             }
             Call::Grant { account } => {
-                self.grants.push((result["grant_id"].as_str().unwrap().to_owned(), account))
+                let id = result["grant_id"].as_str().unwrap().to_owned();
+                // A second grant on an account is a renewal, with the id of the first.
+                if !self.created_ids.iter().any(|(&other, known)| other != index && *known == id) {
+                    self.created_ids.entry(index).or_insert(id.clone());
+                }
+                if self.created_ids.get(&index) == Some(&id) {
+                    self.ended_ids.retain(|ended| *ended != id);
+                }
+                self.grants.push((id, account))
             }
             Call::End { grant_id, .. } => self.ended_ids.extend(is_applied.then_some(grant_id)),
             Call::Debit { grant_id, .. } => {
@@ -187,20 +197,23 @@ impl Record<'_> {
     }
 }
 
+/// `RECORD_SEED` selects another record.
 #[test]
 #[ignore = "needs the Debian package libfaketime"]
 fn record_across_a_discarding_restart_and_a_time_repair_pays_each_key_once_to_its_payee() {
+    let seed = std::env::var("RECORD_SEED").map_or(1, |text| text.parse().unwrap());
     let (_machine, workspace) = (lock_machine(), Workspace::new());
     let mut devnet = workspace.start_devnet("--accounts 8");
     let mut mirror = Mirror::start(&workspace, "--cluster net --member 1");
     let mut record = Record {
         workspace: &workspace,
-        rng: StdRng::seed_from_u64(1),
+        rng: StdRng::seed_from_u64(seed),
         gateways: Vec::new(),
         expires_at: Timestamp::now() + SignedDuration::from_hours(36),
         calls: Vec::new(),
         owners: Vec::new(),
         grants: Vec::new(),
+        created_ids: HashMap::new(),
         ended_ids: Vec::new(),
     };
     record.start_gateways(CREATE);
@@ -221,6 +234,7 @@ fn record_across_a_discarding_restart_and_a_time_repair_pays_each_key_once_to_it
     propose_restart(&workspace, 0);
     complete_restart(&workspace, &mut devnet, CONSENT);
     devnet.restart_validator(&workspace, 3);
+    rotate_key(&workspace, 3, "transfer");
     let transfer = format!("transfer {CLUSTER} --from 1 --to 5 --amount 900000000 --key fund");
     workspace.expect_json(0, &transfer);
     let transfer =
