@@ -69,3 +69,31 @@ member, which gets receipts all the time, sends none.
 With 5 of 16 validators stopped by SIGSTOP under 800 transfers/s on one shared machine, the slowest transfer took 2.4, 2.5
 and 2.3 s before, and 1.0, 0.9 and 0.9 s after. The two builds ran one after the other, and the later one also had other
 changes to hedging, so this does not isolate the probe. It was not repeated at 400 validators.
+
+## Evidence before a route moves
+
+With a site's 100 validators cut off or wiped, their members' p99 stayed near 1 s for 15 to 25 s: a hedge delay of 0.7 s, plus a receipt. The route moved without evidence in three places.
+It returned to its own validator after a health check, or 2 s after a refusal. It left a silent validator for the next signer, and not for the one that had answered. And while the own one was suspended,
+the first choice changed with each certificate's signers.
+
+| Option for the return | Why not |
+| --- | --- |
+| Check `/ready` instead of `/health` | The validator judges itself. One that is cut off learns that only from the requests that it fails to forward |
+| Ask it for a receipt, as the secondary | Shows that it receives heights, but not that it accepts requests |
+| **Send it a copy of one call every 2 s, and return if it answers within 250 ms of the first result** | Chosen. It works for reads too, and no request depends on the copy |
+
+A censor still passes the trial, as the first table says, so the time away still doubles after each return that ends in a hedge.
+
+The first hedge now goes to three validators if the member has had no result for 0.7 s. A budget of 8 small requests or one full one bounds that, and 16 results pay for one more.
+So a stall of any length costs at most 16 further copies for each member.
+
+The slowest request in ms, simulated with 5 of 16 validators sending junk shards, on 48 seeds with and without a faulty leader:
+
+| | Median run | The worst three runs |
+| --- | --- | --- |
+| Before | 1,565 | 3,060, 2,415, 2,335 |
+| The first hedge goes to three | 1,538 | 2,521, 2,318, 2,260 |
+| The route moves to the validator that answered | 1,566 | 2,335, 2,331, 2,314 |
+| Both | 1,518 | 2,237, 2,115, 1,875 |
+
+The simulated client had left a faulty own validator before any receipt, which the library never did, and had counted a refusal as a hedge. All four rows have the corrected model.

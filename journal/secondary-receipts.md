@@ -60,3 +60,16 @@ With 67 validators and 100 requests a second, the slowest request of 20 seeds to
 changed between the two. The copies for a starved validator make no difference there: the median settled p99 is 1,015 ms with them and 1,022 without, and the worst 2,008 and 1,217.
 
 The simulated client now also hedges along one order for each member, as the library does, and not to a random signer for each request.
+
+## The limit of 2,500 calls a second
+
+On 400 real validators at f703c747, 71% of the slowest 1% belonged to the 7% of members whose own validator's host lost over one vCPU. They lost 140 ms after the first certificate despite the secondary.
+The load hosts were 72% idle, so the client's CPU was the wrong guess. One load host had the 100 busiest members, whose requests exceeded the limit of one process.
+
+| Sampled transfers of members with a starved validator | The busiest load host | The other three |
+| --- | --- | --- |
+| All | 824 | 371 |
+| Over 100 ms from the first certificate to the receipt | 79 | 3 |
+| Of those, without an earlier receipt from the secondary | 76 | 0 |
+
+The limit is now one call per linger for each member. That covers every request of a member that batches, however many members share a process. Members that do not batch make at most 6,400 such calls a second together.

@@ -55,8 +55,6 @@ pub(crate) struct Shared {
     pub(crate) suspensions: Suspensions,
     pub(crate) probes: Probes,
     pub(crate) finality_delay: Mutex<FinalityDelay>,
-    /// The time of the next call to a secondary, if all had been made at the highest rate.
-    pub(crate) secondary_call_due_at: Mutex<Instant>,
     pub(crate) linger: Mutex<LingerEstimator>,
     pub(crate) resolution_permits: Semaphore,
     pub(crate) hedge_permits: Semaphore,
@@ -100,7 +98,6 @@ impl Client {
             suspensions: Suspensions::new(MAX_MEMBERS),
             probes: Probes::default(),
             finality_delay: Mutex::default(),
-            secondary_call_due_at: Mutex::new(Instant::now()),
             linger: Mutex::new(LingerEstimator::new(committee.size())),
             resolution_permits: Semaphore::new(MAX_CONCURRENT_RESOLUTIONS),
             hedge_permits: Semaphore::new(MAX_HEDGING_CALLS),

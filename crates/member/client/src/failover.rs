@@ -22,7 +22,7 @@ use crate::failures::Failures;
 use crate::liveness::MAX_SILENCE;
 use crate::routing::Fault;
 use crate::transport::UploadProgress;
-use crate::{CallError, Client, ClientError};
+use crate::{CallError, Client, ClientError, get_unix_time_ms};
 
 const MAX_CONCURRENT_ATTEMPTS: usize = FAN_OUT + 1;
 /// The calls of a client that hedge at once. More would take the CPU that it needs for the responses.
@@ -39,9 +39,17 @@ pub(crate) type LastError = Arc<Mutex<Option<(ValidatorIndex, CallError)>>>;
 #[derive(Clone, Copy)]
 pub(crate) struct Schedule<'a> {
     pub(crate) timeout: Duration,
+    /// The part of `timeout` that is used up already.
+    pub(crate) elapsed: Duration,
     /// `timeout` pauses for up to this long while a long response arrives.
     pub(crate) max_download_time: Duration,
+    /// For a read whose response takes long to start: see [`Client::select_source`].
+    pub(crate) needs_source: bool,
+    /// Replaces the route's first choice.
+    pub(crate) first_validator: Option<ValidatorIndex>,
     pub(crate) first_hedge_delay: Duration,
+    /// The first hedge goes to [`FAN_OUT`] validators. That of a submission does so within its budget.
+    pub(crate) fans_out: bool,
     /// A call that is outstanding for this long makes the route leave any validator but its own.
     pub(crate) slow_threshold: Duration,
     /// For a submission: the route moves on only this long after `slow_threshold`, and its other
@@ -74,8 +82,12 @@ impl Schedule<'_> {
     pub(crate) fn new(timeout: Duration, hedge_delay: Duration) -> Self {
         Self {
             timeout,
+            elapsed: Duration::ZERO,
             max_download_time: MAX_DOWNLOAD_TIME,
+            needs_source: false,
+            first_validator: None,
             first_hedge_delay: hedge_delay,
+            fans_out: false,
             slow_threshold: hedge_delay,
             skip_delay: None,
             backlog_entry: None,
@@ -118,20 +130,22 @@ impl Client {
         let mut secondary_result = std::pin::pin!(secondary_result);
         let (route, suspensions) = (&self.route, &self.shared.suspensions);
         route.check_own_deadline(suspensions);
-        self.start_failback();
+        let mut trial_validator = route.claim_failback(suspensions);
+        let mut _trial_guard = None;
         let start = Instant::now();
-        let mut deadline = start + schedule.timeout.min(MAX_TIMEOUT);
+        let mut deadline =
+            start + schedule.timeout.saturating_sub(schedule.elapsed).min(MAX_TIMEOUT);
         let mut attempts = Attempts(Vec::new());
         let mut failed = BTreeSet::new();
         let mut unauthorized = BTreeSet::new();
         let mut launch_at = start;
-        let mut hedge_count = 0u32;
+        let (mut hedge_count, mut is_first_hedge) = (0u32, true);
         let mut skip_at =
             Some(start + schedule.slow_threshold + schedule.skip_delay.unwrap_or_default());
         let mut backoff = MIN_RETRY_DELAY;
         // The own or else the newest attempt's validator, and its start, until it is found unresponsive.
         let mut watched = None;
-        let mut substitute = None;
+        let mut substitute = schedule.first_validator;
         // The attempts that follow the next one without a delay.
         let mut immediate_count = 0;
         let mut omission = None;
@@ -149,7 +163,12 @@ impl Client {
             let first_choice = route.select_validator(suspensions, |_| false);
             first_choice.is_some_and(|validator| !attempts.contains(validator))
         };
-        let value = loop {
+        let refill_budget = || {
+            if let Some(entry) = schedule.backlog_entry {
+                route.copy_budget.lock().record_result(entry.count_operations());
+            }
+        };
+        let (winner, value) = loop {
             if let Some(entry) = head_entry.take_if(|_| start.elapsed() >= schedule.slow_threshold)
             {
                 queued_entry = Some(entry).filter(|entry| entry.is_queued());
@@ -188,6 +207,12 @@ impl Client {
             }
             if Instant::now() >= launch_at {
                 if !attempts.0.is_empty() && substitute.is_none() {
+                    if std::mem::take(&mut is_first_hedge)
+                        && attempts.0.len() == 1
+                        && self.try_fan_out(&schedule)
+                    {
+                        immediate_count = FAN_OUT - 1;
+                    }
                     hedge_count += u32::from(immediate_count == 0);
                     let start_detector = |detector| Box::pin(self.wait_for_omission(detector));
                     omission = omission.or_else(|| schedule.omission_detector.map(start_detector));
@@ -244,7 +269,7 @@ impl Client {
             tokio::select! {
                 biased;
                 (validator, result) = attempts.wait_for_next() => match result {
-                    Ok(value) => break value,
+                    Ok(value) => break (validator, value),
                     Err(error @ CallError::Invalid(_)) if route.list_validators().len() == 1 => {
                         return Err(ClientError::Validator(validator, error));
                     }
@@ -272,12 +297,17 @@ impl Client {
                         }
                     }
                 },
+                // This follows the attempts, so that the copy is not the first upload of a submission.
+                Some(own) = std::future::ready(trial_validator) => {
+                    (trial_validator, _trial_guard) = (None, Some(self.start_trial(own, call.clone())));
+                }
                 value = &mut secondary_result => {
-                    if attempts.0.len() > 1 {
-                        break value;
+                    if attempts.0.len() > 1 && let Some(secondary) = route.secondary.get_validator() {
+                        break (secondary, value);
                     }
                     // The route stays, because nothing has been late. Cancelling the call would reset
                     // its stream, or close an HTTP/1.1 connection.
+                    refill_budget();
                     let (route, won_at) = (route.clone(), Instant::now());
                     tokio::spawn(async move {
                         _ = timeout(SILENCE_GRACE_PERIOD, attempts.wait_for_all()).await;
@@ -337,13 +367,26 @@ impl Client {
                 }
             }
         };
+        route.follow_winner(winner, suspensions);
+        refill_budget();
+        // A correct validator may finalize the same height slightly later.
+        let mut leave_at = Instant::now() + schedule.skip_delay.unwrap_or_default();
         if is_own_overdue && attempts.0.iter().any(|attempt| route.is_own(attempt.0)) {
-            // It may finalize the same height slightly later.
-            let delay = schedule.skip_delay.unwrap_or_default();
-            route.set_own_deadline(Some(Instant::now() + delay));
+            route.set_own_deadline(Some((leave_at, winner)));
         }
-        self.suspend_silent_validators(attempts, start + schedule.first_hedge_delay, skip_at);
+        if start.elapsed() >= schedule.first_hedge_delay {
+            leave_at = skip_at.unwrap_or(leave_at);
+            self.suspend_silent_validators(attempts, winner, leave_at, skip_at.is_none());
+        }
         Ok(value)
+    }
+
+    fn try_fan_out(&self, schedule: &Schedule<'_>) -> bool {
+        let Some(entry) = schedule.backlog_entry else { return schedule.fans_out };
+        let age_ms = get_unix_time_ms().saturating_sub(self.route.backlog.get_completed_unix_ms());
+        let mut budget = self.route.copy_budget.lock();
+        !entry.is_queued()
+            && budget.try_spend(entry.count_operations(), Duration::from_millis(age_ms))
     }
 
     /// Repeats `call` on one validator while that validator asks to wait. A failure suspends it.
@@ -406,24 +449,28 @@ impl Client {
     }
 
     /// Lets the attempts that lost run for the grace period, and suspends each that is still silent.
-    /// The route also leaves a validator that has not responded by `skip_at`, although another has.
+    /// The route moves to `winner` from a validator that has not responded by `leave_at`, except from its
+    /// own if that `has_own_deadline`.
     fn suspend_silent_validators<F: Future + Send + 'static>(
         &self,
         mut attempts: Attempts<F>,
-        not_before: Instant,
-        skip_at: Option<Instant>,
+        winner: ValidatorIndex,
+        leave_at: Instant,
+        has_own_deadline: bool,
     ) {
-        if attempts.0.is_empty() || Instant::now() < not_before {
+        if attempts.0.is_empty() {
             return;
         }
         let (shared, route) = (self.shared.clone(), self.route.clone());
         let grace_end = Instant::now() + SILENCE_GRACE_PERIOD;
         tokio::spawn(async move {
-            if let Some(skip_at) = skip_at.filter(|&instant| instant < grace_end)
-                && timeout_at(skip_at, attempts.wait_for_all()).await.is_err()
-                && let Some((oldest, ..)) = attempts.0.first()
+            if leave_at < grace_end && timeout_at(leave_at, attempts.wait_for_all()).await.is_err()
             {
-                route.skip_validator(*oldest, &shared.suspensions);
+                for &(validator, ..) in &attempts.0 {
+                    if !(has_own_deadline && route.is_own(validator)) {
+                        route.substitute_validator(validator, winner, &shared.suspensions);
+                    }
+                }
             }
             if timeout_at(grace_end, attempts.wait_for_all()).await.is_err() {
                 for (validator, ..) in attempts.0 {

@@ -13,8 +13,10 @@ use parking_lot::Mutex;
 use rand::seq::IteratorRandom;
 use silverbrook_api::paths;
 use silverbrook_types::ValidatorIndex;
+use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
+use crate::failover::LastError;
 use crate::transport::MAX_SMALL_BODY_BYTES;
 use crate::{CallError, Client, Endpoint};
 
@@ -25,6 +27,8 @@ const CANDIDATE_DELAY: Duration = Duration::from_millis(300);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 /// With a third of the validators down, all 8 candidates are down once in 6,500 probes.
 const CANDIDATE_COUNT: usize = 8;
+/// The own validator fails its trial if its result follows the call's end by more.
+const MAX_TRIAL_LAG: Duration = Duration::from_millis(250);
 
 /// Yields the candidate that answered before the silent validator, if any did.
 type Probe = Shared<BoxFuture<'static, Option<ValidatorIndex>>>;
@@ -58,16 +62,28 @@ impl Client {
         }
     }
 
-    /// Returns the route to its own validator, if that is due and passes a health check.
-    pub(crate) fn start_failback(&self) {
-        let Some(own) = self.route.claim_failback(&self.shared.suspensions) else { return };
-        let client = self.clone();
+    /// Sends a copy of `call` to the `own` validator, and returns the route there if it answers in time.
+    /// Drop the result when `call` ends. A health check would not do: a validator that is behind or
+    /// cut off from its peers passes it, and each return would cost the member a hedge delay.
+    pub(crate) fn start_trial<T, C, F>(&self, own: ValidatorIndex, call: C) -> oneshot::Sender<()>
+    where
+        C: Fn(Client, ValidatorIndex) -> F + Send + 'static,
+        F: Future<Output = Result<Option<T>, CallError>> + Send + 'static,
+        T: Send + 'static,
+    {
+        let (client, (guard, call_end)) = (self.clone(), oneshot::channel());
         tokio::spawn(async move {
-            if let Ok(Ok(())) = timeout(PROBE_TIMEOUT, check_health(client.get_endpoint(own))).await
-            {
-                client.route.return_to_own(own, &client.shared.suspensions);
+            tokio::select! {
+                biased;
+                result = client.clone().call_validator(own, LastError::default(), call) => {
+                    if result.is_ok() {
+                        client.route.return_to_own(own, &client.shared.suspensions);
+                    }
+                }
+                () = call_end.then(|_| sleep(MAX_TRIAL_LAG)) => {}
             }
         });
+        guard
     }
 
     fn join_probe(&self, validator: ValidatorIndex, last_received_at: Instant) -> Probe {

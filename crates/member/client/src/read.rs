@@ -13,6 +13,7 @@ use silverbrook_types::limits::MAX_ACCOUNTS;
 use silverbrook_types::{
     Account, AccountId, FinalityCertificate, FinalityHeader, Height, ValidatorIndex,
 };
+use tokio::time::Instant;
 
 use crate::certificates::SharedCertificate;
 use crate::downloads::compute_download_time;
@@ -114,9 +115,35 @@ impl Client {
     /// For a read of all accounts. One validator that never answers must not use up `timeout`.
     pub(crate) fn create_table_schedule(&self, timeout: Duration) -> Schedule<'static> {
         Schedule {
+            needs_source: true,
             max_download_time: compute_download_time(self.get_max_table_bytes()),
             ..Schedule::new(timeout, TABLE_HEDGE_DELAY.min(timeout / 4))
         }
+    }
+
+    /// If `schedule` needs a source, makes it start at a validator that has just shown a certificate of
+    /// at least `min_height`. Its long hedge delay is then not spent on one that is silent or behind.
+    pub(crate) async fn select_source<'a>(
+        &self,
+        schedule: Schedule<'a>,
+        min_height: Height,
+    ) -> Result<Schedule<'a>, ClientError> {
+        if !schedule.needs_source || self.route.list_validators().len() == 1 {
+            return Ok(schedule);
+        }
+        let (start, start_height) = (Instant::now(), self.get_verified_height());
+        let call = move |client: Client, validator| async move {
+            let minimum = min_height.max(client.limit_to_verified_height(start_height));
+            let path = (paths::CERTIFICATE, None);
+            client
+                .fetch_at_height::<()>(validator, path, minimum, |_| MAX_SMALL_BODY_BYTES)
+                .await?;
+            Ok(Some(validator))
+        };
+        let search =
+            Schedule { fans_out: true, ..Schedule::new(schedule.timeout, MIN_HEDGE_DELAY) };
+        let source = self.call_with_failover(search, &LastError::default(), call).await?;
+        Ok(Schedule { first_validator: Some(source), elapsed: start.elapsed(), ..schedule })
     }
 
     /// Each quota that genesis or a known seal has granted may be used up.
@@ -152,6 +179,24 @@ impl Client {
         }
     }
 
+    /// Returns an unverified value with its verified certificate, whose height is at least `minimum`.
+    async fn fetch_at_height<V: BorshDeserialize>(
+        &self,
+        validator: ValidatorIndex,
+        (path, body): (&str, Option<Bytes>),
+        minimum: Height,
+        get_max_bytes: fn(&Self) -> usize,
+    ) -> Result<(V, SharedCertificate), CallError> {
+        let path = format!("{path}?min_height={minimum}");
+        let Certified { certificate, value } =
+            self.fetch_certified(validator, (&path, body), get_max_bytes).await?;
+        let actual = certificate.statement.height;
+        if actual < minimum {
+            return Err(ProofError::Stale { actual, minimum }.into());
+        }
+        Ok((value, self.verify_certificate(certificate).await?))
+    }
+
     /// Fetches a `Certified<V>`, checks its certificate and height, and has `verify` check the value.
     /// A read with a `body` is a `POST`.
     pub(crate) async fn read_certified<V, T, F>(
@@ -172,22 +217,23 @@ impl Client {
             let (path, start_height) = (Arc::<str>::from(path), self.get_verified_height());
             move |client: Client, validator| {
                 let minimum = min_height.max(client.limit_to_verified_height(start_height));
-                let path = format!("{path}?min_height={minimum}");
-                let (body, verify) = (body.clone(), verify.clone());
+                let (path, body, verify) = (path.clone(), body.clone(), verify.clone());
                 async move {
-                    let read = client.fetch_certified(validator, (&path, body), get_max_bytes);
-                    let Certified { certificate, value } = read.await?;
-                    let actual = certificate.statement.height;
-                    if actual < minimum {
-                        return Err(ProofError::Stale { actual, minimum }.into());
-                    }
-                    let certificate = client.verify_certificate(certificate).await?;
+                    let (value, certificate) = client
+                        .fetch_at_height(validator, (&path, body), minimum, get_max_bytes)
+                        .await?;
                     Ok(Some((certificate.statement, verify(value, certificate).await?)))
                 }
             }
         };
         let last_error = LastError::default();
-        let read = move |last_error| self.call_with_failover(schedule, last_error, create_call());
+        let read = move |last_error| {
+            let call = create_call();
+            async move {
+                let schedule = self.select_source(schedule, min_height).await?;
+                self.call_with_failover(schedule, last_error, call).await
+            }
+        };
         let (header, value) = read(&last_error).await?;
         if !self.find_newer_height(&header).await {
             return Ok(value);

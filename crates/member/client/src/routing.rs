@@ -3,7 +3,8 @@
 //! [`Suspensions`] holds evidence against validators, and is shared by all clients of a process. A
 //! [`Route`] holds one client's order of preference. Its first validator is the client's *own*, which
 //! gives the member a share of its own. A slow response is no reason to leave that one, because the
-//! whole ledger may be slow. A route that has left it returns within seconds once it is healthy.
+//! whole ledger may be slow. A route that leaves a validator moves to one that has just given a result,
+//! and returns to its own only once that has answered a copy of a call in time.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -11,7 +12,7 @@ use std::time::Duration;
 
 use parking_lot::{Mutex, RwLock};
 use rand::seq::SliceRandom;
-use silverbrook_hedging::MIN_FAILBACK_DELAY;
+use silverbrook_hedging::{CopyBudget, MIN_FAILBACK_DELAY};
 use silverbrook_types::ValidatorIndex;
 use tokio::sync::Notify;
 use tokio::time::Instant;
@@ -56,19 +57,22 @@ pub(crate) struct Route {
     callable: Option<Arc<CallableValidators>>,
     /// The index in `order` at which selection starts.
     cursor: Mutex<usize>,
-    /// The route leaves the own validator if that has still given no result by this time.
-    own_deadline: Mutex<Option<Instant>>,
+    /// The route moves to this validator if its own has still given no result by this time.
+    own_deadline: Mutex<Option<(Instant, ValidatorIndex)>>,
     failback: Mutex<Failback>,
     last_probe: Mutex<Instant>,
     /// Wakes the outstanding calls when the cursor moves past a slow validator.
     pub(crate) skips: Notify,
     pub(crate) backlog: Arc<Backlog>,
     pub(crate) secondary: RouteSecondary,
+    /// The time of the next call to the secondary, if all had been made at the highest rate.
+    pub(crate) secondary_call_due_at: Mutex<Instant>,
+    pub(crate) copy_budget: Mutex<CopyBudget>,
 }
 
 #[derive(Default)]
 struct Failback {
-    /// The next health check of the own validator, while the route is away from it.
+    /// The next trial call of the own validator, while the route is away from it.
     check_at: Option<Instant>,
     /// The last return, and the delay that preceded it.
     returned_at: Option<Instant>,
@@ -158,6 +162,8 @@ impl Route {
             skips: Notify::new(),
             backlog: Arc::default(),
             secondary: RouteSecondary::default(),
+            secondary_call_due_at: Mutex::new(now),
+            copy_budget: Mutex::default(),
         }
     }
 
@@ -231,23 +237,41 @@ impl Route {
         }
     }
 
+    /// `winner` has given a result. The cursor moves there from a suspended validator, which would
+    /// otherwise be the first choice again after its suspension, without any sign that it has recovered.
+    pub(crate) fn follow_winner(&self, winner: ValidatorIndex, suspensions: &Suspensions) {
+        let (cursor, order) = (*self.cursor.lock(), self.list_validators());
+        if order[cursor] != winner
+            && let Some(fault) = suspensions.get_fault(order[cursor])
+            && suspensions.get_fault(winner).is_none()
+            && let Some(index) = order.iter().position(|&other| other == winner)
+        {
+            *self.cursor.lock() = index;
+            // A prompt failure has cost little, so it does not lengthen the time away.
+            if (cursor, fault) == (0, Fault::Unavailable) {
+                self.failback.lock().check_at.get_or_insert_with(Instant::now);
+            }
+        }
+    }
+
     pub(crate) fn is_own(&self, validator: ValidatorIndex) -> bool {
         self.order.read().first() == Some(&validator)
     }
 
     /// An earlier deadline stays, until `None` removes it.
-    pub(crate) fn set_own_deadline(&self, deadline: Option<Instant>) {
+    pub(crate) fn set_own_deadline(&self, deadline: Option<(Instant, ValidatorIndex)>) {
         let mut own_deadline = self.own_deadline.lock();
         *own_deadline = deadline.map(|deadline| own_deadline.unwrap_or(deadline));
     }
 
     pub(crate) fn check_own_deadline(&self, suspensions: &Suspensions) {
-        if self.own_deadline.lock().take_if(|deadline| *deadline <= Instant::now()).is_some() {
-            self.skip_validator(self.list_validators()[0], suspensions);
+        let expired = self.own_deadline.lock().take_if(|(deadline, _)| *deadline <= Instant::now());
+        if let Some((_, winner)) = expired {
+            self.substitute_validator(self.list_validators()[0], winner, suspensions);
         }
     }
 
-    /// The own validator, if the route is away from it and a check of its health is due.
+    /// The own validator, if the route is away from it and a trial call is due.
     pub(crate) fn claim_failback(&self, suspensions: &Suspensions) -> Option<ValidatorIndex> {
         let (own, now) = (*self.order.read().first()?, Instant::now());
         let is_away = match suspensions.get_fault(own) {
@@ -267,7 +291,7 @@ impl Route {
         Some(own)
     }
 
-    /// The `own` validator of [`Self::claim_failback`] is healthy.
+    /// The `own` validator of [`Self::claim_failback`] has passed its trial.
     pub(crate) fn return_to_own(&self, own: ValidatorIndex, suspensions: &Suspensions) {
         suspensions.entries.write()[own.as_usize()].take_if(|(fault, _)| *fault == Fault::Silent);
         *self.cursor.lock() = 0;

@@ -20,10 +20,9 @@ use crate::submit::Submission;
 use crate::transport::MAX_SMALL_BODY_BYTES;
 use crate::{CallError, Client, VerifiedReceipt};
 
-/// The mean time between two such calls of one process. A member that batches sends fewer requests.
-const MIN_CALL_INTERVAL: Duration = Duration::from_micros(400);
-/// How far the calls may be ahead of that rate.
-const MAX_BURST: Duration = Duration::from_millis(100);
+/// A route makes one call per linger, which covers every request of a member that batches. This is how
+/// far its calls may be ahead of that rate.
+const MAX_BURST: Duration = Duration::from_millis(250);
 
 /// The secondary of one route, with the origin of its times. `None` until the route has had a receipt,
 /// so that a command with one request opens no second connection.
@@ -33,6 +32,10 @@ pub(crate) struct RouteSecondary(Mutex<Option<(Secondary<ValidatorIndex>, Instan
 impl RouteSecondary {
     pub(crate) fn enable_calls(&self) {
         self.0.lock().get_or_insert_with(|| (Secondary::default(), Instant::now()));
+    }
+
+    pub(crate) fn get_validator(&self) -> Option<ValidatorIndex> {
+        self.0.lock().as_ref()?.0.get_validator()
     }
 
     pub(crate) fn record_entry_lag(&self, lag: Duration) {
@@ -76,7 +79,8 @@ impl Client {
 
     fn select_secondary(&self, entry_validator: Option<ValidatorIndex>) -> Option<ValidatorIndex> {
         let (suspensions, now) = (&self.shared.suspensions, Instant::now());
-        let mut due_at = self.shared.secondary_call_due_at.lock();
+        let linger = self.shared.linger.lock().get_linger(0);
+        let mut due_at = self.route.secondary_call_due_at.lock();
         let mut state = self.route.secondary.0.lock();
         let (secondary, origin) = state.as_mut().filter(|_| *due_at <= now + MAX_BURST)?;
         let is_usable = |validator| {
@@ -91,7 +95,7 @@ impl Client {
         };
         let validator =
             secondary.select_validator(now - *origin, is_usable, list_signers, &mut rand::rng())?;
-        *due_at = now.max(*due_at) + MIN_CALL_INTERVAL;
+        *due_at = now.max(*due_at) + linger;
         Some(validator)
     }
 

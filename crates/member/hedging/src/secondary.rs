@@ -48,7 +48,7 @@ impl<V: Copy + Eq> Secondary<V> {
         list_candidates: impl FnOnce() -> I,
         rng: &mut impl Rng,
     ) -> Option<V> {
-        let previous = self.current.map(|(validator, _)| validator);
+        let previous = self.get_validator();
         if let Some((validator, selected_at)) = self.current {
             let tenure = now.saturating_sub(selected_at);
             if is_usable(validator) && (self.penalty < MAX_PENALTY || tenure < self.min_tenure) {
@@ -66,6 +66,10 @@ impl<V: Copy + Eq> Secondary<V> {
         let min_tenure = (self.min_tenure + TENURE_STEP).min(MAX_MIN_TENURE);
         (self.current, self.penalty, self.min_tenure) = (Some((next, now)), 0, min_tenure);
         Some(next)
+    }
+
+    pub fn get_validator(&self) -> Option<V> {
+        self.current.map(|(validator, _)| validator)
     }
 
     /// `lag` is the time from the secondary's receipt to that of the only validator that got the request.

@@ -4,11 +4,11 @@
 use std::time::Duration;
 
 use silverbrook_hedging::{
-    FAN_OUT, FinalityDelay, MIN_POLL_INTERVAL, OmissionAction, OmissionDetector,
+    CopyBudget, FAN_OUT, FinalityDelay, MIN_POLL_INTERVAL, OmissionAction, OmissionDetector,
     SILENCE_GRACE_PERIOD, Secondary, compute_hedge_interval,
 };
 use silverbrook_types::limits::MAX_REQUEST_OPERATIONS;
-use silverbrook_types::{FinalityCertificate, SignerSet, ValidatorIndex};
+use silverbrook_types::{FinalityCertificate, Request, SignerSet, ValidatorIndex};
 
 use crate::cpu::Thread;
 use crate::machine::{Input, START_UNIX_MS};
@@ -21,9 +21,9 @@ const READ_US: u64 = 100;
 /// The state of one member's client.
 #[derive(Clone, Default)]
 pub struct MemberClient {
-    /// The operations of all its requests, and of those with a result.
-    sent_count: usize,
-    completed_count: usize,
+    /// The cost of all its requests, and of those with a result.
+    sent_cost: usize,
+    completed_cost: usize,
     completed_ms: u64,
     pub finality_delay: FinalityDelay,
     /// Of the highest certificate that it has seen.
@@ -31,6 +31,7 @@ pub struct MemberClient {
     batch_ms: u64,
     polled_ms: u64,
     secondary: Secondary<usize>,
+    copy_budget: CopyBudget,
 }
 
 /// Each concerns the request at an index.
@@ -45,14 +46,21 @@ pub enum HedgingEvent {
 
 impl MemberClient {
     /// Returns the request's position in the member's backlog.
-    pub fn record_request(&mut self, operation_count: usize) -> usize {
-        self.sent_count += operation_count;
-        self.sent_count - operation_count
+    pub fn record_request(&mut self, request: &Request) -> usize {
+        self.sent_cost += request.compute_cost();
+        self.sent_cost - request.compute_cost()
     }
 
-    pub fn record_result(&mut self, operation_count: usize, now_ms: u64) {
-        self.completed_count += operation_count;
+    pub fn record_result(&mut self, request: &Request, now_ms: u64) {
+        self.completed_cost += request.compute_cost();
         self.completed_ms = now_ms;
+        self.copy_budget.record_result(request.operations.len());
+    }
+
+    /// Whether the first hedge of a request goes to `FAN_OUT` machines.
+    pub fn try_fan_out(&mut self, operation_count: usize, now_ms: u64) -> bool {
+        let result_age = Duration::from_millis(now_ms - self.completed_ms);
+        self.copy_budget.try_spend(operation_count, result_age)
     }
 
     pub fn record_certificate(&mut self, certificate: &FinalityCertificate) {
@@ -62,7 +70,7 @@ impl MemberClient {
 
     /// A request behind a full one is not hedged, unless its member has moved to another validator.
     pub fn is_queued(&self, position: usize) -> bool {
-        position >= self.completed_count + MAX_REQUEST_OPERATIONS
+        position >= self.completed_cost + MAX_REQUEST_OPERATIONS
     }
 
     /// The time until the next hedge of a request that has had `hedge_count`.

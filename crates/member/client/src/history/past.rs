@@ -119,6 +119,7 @@ impl HistoryReader {
             Ok(Some(verify_table(value, client.verify_certificate(certificate).await?).await?))
         };
         let schedule = self.client.create_table_schedule(self.timeout);
+        let schedule = self.client.select_source(schedule, height).await?;
         self.client.call_with_failover(schedule, &LastError::default(), call).await
     }
 

@@ -15,6 +15,8 @@ use silverbrook_mock_ledger::{
 };
 use silverbrook_types::*;
 
+use crate::hedging::exhaust_copy_budget;
+
 pub const TIMEOUT: Duration = Duration::from_secs(60);
 const SHORT_EXPIRY: Duration = Duration::from_millis(300);
 
@@ -75,12 +77,15 @@ async fn find_first_choice(ledger: &MockLedger, client: &Client, signer: &Reques
 
 #[tokio::test]
 async fn client_returns_to_its_own_validator_within_seconds() {
-    for behaviour in [Silent, Paused] {
+    for behaviour in [Silent, Paused, NotReady] {
         let (ledger, client, signer) = start_ledger([behaviour, Honest, Honest, Honest]).await;
         while find_first_choice(&ledger, &client, &signer).await == 0 {}
         ledger.records.lock().behaviours[0] = Honest;
         let wait_for_return = async {
-            while find_first_choice(&ledger, &client, &signer).await != 0 {
+            // A trial call reaches validator 0 too, so no other may have got the request.
+            while find_first_choice(&ledger, &client, &signer).await != 0
+                || (1..4).any(|index| ledger.count_submissions(index) > 0)
+            {
                 tokio::time::sleep(Duration::from_millis(100)).await;
             }
         };
@@ -89,8 +94,36 @@ async fn client_returns_to_its_own_validator_within_seconds() {
 }
 
 #[tokio::test]
+async fn own_validator_that_has_failed_gets_only_copies_until_it_answers_one() {
+    let check_behaviour = async |first_behaviour: Behaviour| {
+        let (ledger, client, signer) =
+            start_ledger([first_behaviour, Honest, Honest, Honest]).await;
+        while find_first_choice(&ledger, &client, &signer).await == 0 {}
+        // It passes health checks, and refuses nothing.
+        ledger.records.lock().behaviours[0] = Silent;
+        let wait_for_trial = async {
+            loop {
+                ledger.records.lock().submissions.clear();
+                let start = tokio::time::Instant::now();
+                submit_transfer(&client, &signer).await;
+                // A request that goes there alone waits 700 ms for its hedge.
+                let is_prompt = start.elapsed() < Duration::from_millis(700);
+                tokio::time::sleep(Duration::from_millis(100)).await;
+                if is_prompt && ledger.count_submissions(0) > 0 {
+                    break;
+                }
+            }
+        };
+        let result = tokio::time::timeout(TIMEOUT / 2, wait_for_trial).await;
+        assert!(result.is_ok(), "after {first_behaviour:?}, each return has cost a hedge delay");
+    };
+    tokio::join!(check_behaviour(Silent), check_behaviour(NotReady));
+}
+
+#[tokio::test]
 async fn client_stays_with_its_own_validator_through_a_stall_of_the_ledger() {
     let (ledger, client, signer) = start_ledger([Halted; 4]).await;
+    exhaust_copy_budget(&ledger, &client, &signer).await;
     let request = signer.sign_request(vec![create_transfer(5, false)], DEFAULT_EXPIRY).unwrap();
     tokio::select! {
         completion = client.submit_request(request, TIMEOUT) => panic!("got {completion:?}"),
@@ -143,6 +176,15 @@ async fn paused_validator_is_replaced_by_a_responsive_one_without_a_hedge() {
 async fn silent_validator_does_not_use_up_the_timeout_of_a_read_of_all_accounts() {
     let (_ledger, client, _) = start_ledger([Silent, Honest, Honest, Honest]).await;
     let table = client.get_all_accounts(Height(0), Duration::from_secs(12)).await.unwrap();
+    assert_eq!(table.accounts().len(), 8);
+}
+
+#[tokio::test]
+async fn read_of_all_accounts_starts_at_a_validator_that_answers() {
+    let (_ledger, client, _) = start_ledger([Silent, Silent, Silent, Honest]).await;
+    // With this timeout, a read of all accounts is hedged only after 15 s.
+    let read = client.get_all_accounts(Height(0), Duration::from_secs(60));
+    let table = tokio::time::timeout(Duration::from_secs(14), read).await.unwrap().unwrap();
     assert_eq!(table.accounts().len(), 8);
 }
 
@@ -332,7 +374,7 @@ async fn full_window_opens_when_a_request_completes() {
 }
 
 #[tokio::test]
-async fn batcher_that_sheds_load_refuses_once_half_a_window_is_unsent() {
+async fn batcher_that_sheds_load_refuses_once_a_window_is_unsent() {
     let (_ledger, client, signer) = start_ledger([Silent; 4]).await;
     let config = BatcherConfig { sheds_load: true, ..BatcherConfig::default() };
     let batcher = Batcher::new(&client, signer, config).unwrap();

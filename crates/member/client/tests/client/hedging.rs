@@ -14,6 +14,20 @@ fn count_all_submissions(ledger: &MockLedger) -> usize {
     ledger.records.lock().submissions.len()
 }
 
+/// Abandons a full request once it has reached every validator of a halted `ledger`.
+pub async fn exhaust_copy_budget(ledger: &MockLedger, client: &Client, signer: &RequestSigner) {
+    let request =
+        signer.sign_request(vec![create_transfer(1, false); 1024], DEFAULT_EXPIRY).unwrap();
+    tokio::select! {
+        completion = client.submit_request(request, TIMEOUT) => panic!("got {completion:?}"),
+        () = async {
+            while (0..4).any(|index| ledger.count_submissions(index) == 0) {
+                sleep(Duration::from_millis(10)).await;
+            }
+        } => ledger.records.lock().submissions.clear(),
+    }
+}
+
 #[tokio::test]
 async fn receipt_comes_from_the_secondary_without_a_second_submission_and_reads_include_it() {
     let (ledger, client, signer) = start_ledger([Honest; 4]).await;
@@ -71,9 +85,13 @@ async fn stalled_ledger_gets_one_read_of_the_receipt() {
 
 /// Every validator drops the request. Returns the time from its call of the second validator to that of
 /// the fourth.
-async fn measure_copy_interval(is_ledger_advancing: bool) -> Duration {
+async fn measure_copy_interval(is_ledger_advancing: bool, has_copy_budget: bool) -> Duration {
     let (ledger, client, signer) = start_ledger([Halted; 4]).await;
+    if !has_copy_budget {
+        exhaust_copy_budget(&ledger, &client, &signer).await;
+    }
     let request = signer.sign_request(vec![create_transfer(5, false)], DEFAULT_EXPIRY).unwrap();
+    let body = encode(&request);
     tokio::spawn(async move { client.submit_request(request, TIMEOUT).await });
     loop {
         if is_ledger_advancing {
@@ -81,7 +99,8 @@ async fn measure_copy_interval(is_ledger_advancing: bool) -> Duration {
         }
         sleep(Duration::from_millis(50)).await;
         let submissions = &ledger.records.lock().submissions;
-        let find_first = |index| Some(submissions.iter().find(|it| it.0 == index)?.1);
+        let find_first =
+            |index| Some(submissions.iter().find(|it| it.0 == index && it.2 == body)?.1);
         if let Some(times) = (1..4).map(find_first).collect::<Option<Vec<Instant>>>() {
             return *times.iter().max().unwrap() - *times.iter().min().unwrap();
         }
@@ -89,10 +108,15 @@ async fn measure_copy_interval(is_ledger_advancing: bool) -> Duration {
 }
 
 #[tokio::test]
-async fn request_goes_to_three_validators_at_once_only_if_the_ledger_advances_without_it() {
+async fn request_goes_to_three_validators_at_once_only_within_the_budget_or_if_the_ledger_omits_it()
+{
     // Hedges follow the first after 700 and 2,100 ms.
     let limit = Duration::from_secs(2);
-    let (advancing, stalled) =
-        tokio::join!(measure_copy_interval(true), measure_copy_interval(false));
+    let (within_budget, advancing, stalled) = tokio::join!(
+        measure_copy_interval(false, true),
+        measure_copy_interval(true, false),
+        measure_copy_interval(false, false)
+    );
+    assert!(within_budget < limit, "{within_budget:?}");
     assert!(advancing < limit && stalled >= limit, "{advancing:?} and {stalled:?}");
 }

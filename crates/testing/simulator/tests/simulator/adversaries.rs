@@ -165,31 +165,33 @@ fn bad_votes_delay_no_request_of_the_members_that_cast_them() {
     assert!(report.banned_count > 0 && report.get_percentile_ms(100) < 1000, "{report}");
 }
 
-fn run_with_junk_shards(seed: u64, leader_count: usize) -> Report {
+fn create_junk_shard_scenario(seed: u64, leader_count: usize) -> Scenario {
     let mut scenario = (Scenario::new(seed, 16).with_scaled_load())
         .with_adversaries(Kind::JunkShards, 2000)
         .with_faulty_leaders(leader_count);
     (scenario.workload.measure_from_ms, scenario.workload.end_ms) = (2000, 4000);
-    run_scenario(&scenario).unwrap()
+    scenario
 }
 
-fn check_junk_shard_delays(seed_count: u64) {
-    let runs = (0..seed_count).into_par_iter().flat_map(|seed| [(seed, 0), (seed, 1)]);
-    let delays_ms: Vec<_> = runs
-        .map(|(seed, count)| run_with_junk_shards(seed, count).get_percentile_ms(100))
-        .collect();
+fn check_junk_shard_delays(has_library_clients: bool) {
+    let runs = (0..48).into_par_iter().flat_map(|seed| [(seed, 0), (seed, 1)]);
+    let measure_delay_ms = |(seed, leader_count)| {
+        let mut scenario = create_junk_shard_scenario(seed, leader_count);
+        scenario.workload.has_backoff = has_library_clients;
+        run_scenario(&scenario).unwrap().get_percentile_ms(100)
+    };
+    let delays_ms: Vec<_> = runs.map(measure_delay_ms).collect();
     assert!(delays_ms.iter().all(|&delay_ms| delay_ms <= MAX_DELAY_MS), "{delays_ms:?}");
 }
 
 #[test]
-fn junk_shards_delay_no_request_by_three_seconds_on_one_seed() {
-    check_junk_shard_delays(1);
+fn junk_shards_delay_no_request_by_three_seconds() {
+    check_junk_shard_delays(false);
 }
 
 #[test]
-#[ignore = "known failure: 4.8 s in 1 of 24 runs, mostly in failovers from faulty validators"]
-fn junk_shards_delay_no_request_by_three_seconds() {
-    check_junk_shard_delays(12);
+fn junk_shards_delay_no_request_of_library_clients_by_three_seconds() {
+    check_junk_shard_delays(true);
 }
 
 #[test]
@@ -197,7 +199,7 @@ fn senders_of_junk_shards_are_banned() {
     // The leader relays nothing, and so has no shard to corrupt.
     let runs = (0..12).into_par_iter().flat_map(|seed| [(seed, 0), (seed, 1)]);
     runs.for_each(|(seed, leader_count)| {
-        let report = run_with_junk_shards(seed, leader_count);
+        let report = run_scenario(&create_junk_shard_scenario(seed, leader_count)).unwrap();
         assert_eq!(report.banned_count, 5 - leader_count, "seed {seed}: {report}");
         // A client loses a second at each banned validator, and may call several in a row.
         let delay_ms = report.get_longest_held_ms().max(report.get_percentile_ms(50));
