@@ -88,5 +88,8 @@ So one pass was already near twice the limit, and the loss was in repeating it.
 
 Each pass checks its root against its aggregate before it installs anything. Only the first writes a snapshot. These changes were not timed one by one.
 
+**Certificates are checked together.** Those of one response and thread share a final exponentiation, with a random weight of 128 bits each, through blst's own function. Certificates of earlier epochs are still checked
+singly. The sync above with its recovery took 7.8, 6.4 and 7.5 core-seconds before, and 5.2, 5.2, 5.2 and 4.8 after, side by side on a busy machine. Backfill gains the same.
+
 **Not chosen.** A larger `proof_margin` only moves the limit, and 30 million accounts pass any affordable one. Checking only the last certificate and the hash chain would halve the CPU time, but would store
-signatures that a faulty peer has chosen, and later hand them to clients. Checking the certificates of a response together, with random weights, would save about 30% by count. It needs new pairing code, and was not built.
+signatures that a faulty peer has chosen, and later hand them to clients.

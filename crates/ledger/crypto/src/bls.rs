@@ -3,7 +3,9 @@
 use std::sync::{Arc, LazyLock, OnceLock};
 
 use blst::min_sig::{AggregatePublicKey, PublicKey, SecretKey, Signature};
-use blst::{MultiPoint, Pairing, blst_fp12, blst_p1_affine, blst_p2_affine};
+use blst::{
+    BLST_ERROR, MultiPoint, Pairing, blst_fp12, blst_p1_affine, blst_p2_affine, blst_scalar,
+};
 
 use crate::{BlsPublicKey, BlsSignature, Digest};
 
@@ -49,6 +51,33 @@ impl VotingKeys {
         groups.zip(aggregate).is_some_and(|(groups, aggregate)| {
             compute_pairing_product(&groups, aggregate) == blst_fp12::default()
         })
+    }
+
+    /// Checks that each aggregate sums its voters' signatures of its message. With random weights, they
+    /// share one final exponentiation, and errors in two of them do not cancel. It fails without `items`.
+    pub fn verify_aggregates(&self, items: &[(Digest, Vec<usize>, &BlsSignature)]) -> bool {
+        const WEIGHT_BITS: usize = 128;
+        let parse_item = |(_, voters, aggregate): &(_, Vec<_>, &BlsSignature)| {
+            self.sum_voters(voters)
+                .zip(parse_vote(aggregate).filter(|it| it.validate(true).is_ok()))
+        };
+        let Some(points) = items.iter().map(parse_item).collect::<Option<Vec<_>>>() else {
+            return false;
+        };
+        let (keys, aggregates): (Vec<_>, Vec<_>) = points.iter().map(|it| (&it.0, &it.1)).unzip();
+        let messages: Vec<&[u8]> = items.iter().map(|(message, ..)| &message.0[..]).collect();
+        let weights: Vec<_> = items.iter().map(|_| blst_scalar { b: rand::random() }).collect();
+        // It fails for a key at infinity, whose only valid aggregate is refused too.
+        Signature::verify_multiple_aggregate_signatures(
+            &messages,
+            SIGNATURE_DOMAIN,
+            &keys,
+            false,
+            &aggregates,
+            false,
+            &weights,
+            WEIGHT_BITS,
+        ) == BLST_ERROR::BLST_SUCCESS
     }
 
     /// The voters of those `votes` of `message` without which the others add up to a valid aggregate.

@@ -4,7 +4,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::limits::MAX_MEMBERS;
 use crate::{
-    BlsSignature, Committee, Signable, ValidatorIndex, VerificationError, Verified, read_vector,
+    BlsSignature, Committee, Digest, Signable, ValidatorIndex, VerificationError, Verified,
+    read_vector,
 };
 
 /// A statement that validators vote on.
@@ -54,7 +55,33 @@ impl<T: Certifiable> Certificate<T> {
             && (*start == self || start.signers.count_signers() > 0)
         {
             return Ok(start);
-        } else if !self.statement.is_in_epoch(committee) {
+        }
+        if !committee.scheme().verify_votes(&[self.check_signers(committee)?], &self.signature) {
+            return Err(VerificationError::Signature(T::NAMESPACE));
+        }
+        Ok(Verified(self))
+    }
+
+    /// Like [`Self::verify`] for each, in half the time. None may be the start certificate of `committee`.
+    pub fn verify_all(
+        certificates: &[&Self],
+        committee: &Committee,
+    ) -> Result<(), VerificationError> {
+        let mut items = Vec::with_capacity(certificates.len());
+        for certificate in certificates {
+            let (message, signers) = certificate.check_signers(committee)?;
+            items.push((message, signers, &certificate.signature));
+        }
+        let is_valid = items.is_empty() || committee.scheme().verify_aggregates(&items);
+        is_valid.then_some(()).ok_or(VerificationError::Signature(T::NAMESPACE))
+    }
+
+    /// Checks all but the signature. Returns what must have been signed, and by whom.
+    fn check_signers(
+        &self,
+        committee: &Committee,
+    ) -> Result<(Digest, Vec<ValidatorIndex>), VerificationError> {
+        if !self.statement.is_in_epoch(committee) {
             return Err(VerificationError::OutsideEpoch(committee.epoch()));
         }
         let signers = self.signers.decode(committee)?;
@@ -62,11 +89,7 @@ impl<T: Certifiable> Certificate<T> {
         if signers.len() < expected {
             return Err(VerificationError::TooFewSigners { actual: signers.len(), expected });
         }
-        let message = self.statement.get_signing_digest(committee.domain());
-        if !committee.scheme().verify_votes(&[(message, signers)], &self.signature) {
-            return Err(VerificationError::Signature(T::NAMESPACE));
-        }
-        Ok(Verified(self))
+        Ok((self.statement.get_signing_digest(committee.domain()), signers))
     }
 
     pub(crate) fn without_signers(statement: T) -> Verified<Self> {

@@ -74,6 +74,13 @@ impl SignatureScheme for EpochKeys {
         self.voting_keys.verify_votes(&Vec::from_iter(groups), aggregate)
     }
 
+    fn verify_aggregates(&self, items: &[(Digest, Vec<ValidatorIndex>, &BlsSignature)]) -> bool {
+        let items = items.iter().map(|(message, voters, aggregate)| {
+            (*message, voters.iter().map(|voter| voter.as_usize()).collect(), *aggregate)
+        });
+        self.voting_keys.verify_aggregates(&Vec::from_iter(items))
+    }
+
     fn find_invalid_votes(
         &self,
         message: Digest,

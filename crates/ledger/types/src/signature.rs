@@ -69,6 +69,13 @@ pub trait SignatureScheme: Send + Sync {
         groups: &[(Digest, Vec<ValidatorIndex>)],
         aggregate: &BlsSignature,
     ) -> bool;
+    /// Checks for each of `items`, which is not empty, that its aggregate sums its validators' signatures of
+    /// its message.
+    fn verify_aggregates(&self, items: &[(Digest, Vec<ValidatorIndex>, &BlsSignature)]) -> bool {
+        items.iter().all(|(message, voters, aggregate)| {
+            self.verify_votes(&[(*message, voters.clone())], aggregate)
+        })
+    }
     /// The voters of those `votes` of `message` without which the others add up to a valid
     /// aggregate. It lists no voter of a valid vote.
     fn find_invalid_votes(

@@ -96,4 +96,4 @@ pub use snapshot::{
     count_snapshot_operations, is_snapshot_due,
 };
 pub use storage::{Options, Storage, Usage};
-pub use verification::decode_certified_batch;
+pub use verification::{decode_certified_batch, decode_certified_batches};

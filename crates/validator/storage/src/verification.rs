@@ -1,7 +1,7 @@
 //! Checks a batch that comes from outside: from a peer or from an archive.
 
 use silverbrook_circuit2::history::is_entry_of;
-use silverbrook_types::{EpochHistory, FinalizedBatch, Height, ReceiptTree};
+use silverbrook_types::{EpochHistory, FinalityCertificate, FinalizedBatch, Height, ReceiptTree};
 
 use crate::{Result, StorageError, codec};
 
@@ -12,15 +12,48 @@ pub fn decode_certified_batch(
     height: Height,
     bytes: &[u8],
 ) -> Result<FinalizedBatch> {
+    let finalized = decode_matching_batch(epochs, height, bytes)?;
+    match epochs.verify_certificate(finalized.certificate.clone()) {
+        Ok(_) => Ok(finalized),
+        Err(error) => Err(StorageError::InvalidBatch { height, reason: error.to_string() }),
+    }
+}
+
+/// Like [`decode_certified_batch`] for consecutive heights, and faster.
+pub fn decode_certified_batches(
+    epochs: &EpochHistory,
+    first_height: Height,
+    encodings: &[Vec<u8>],
+) -> Result<Vec<FinalizedBatch>> {
+    let decode = |(bytes, index): (&Vec<u8>, u64)| {
+        decode_matching_batch(epochs, first_height + index, bytes)
+    };
+    let batches: Vec<_> = encodings.iter().zip(0..).map(decode).collect::<Result<_>>()?;
+    // Only the certificates of the latest epoch are limited by no seal or restart.
+    let latest = epochs.get_latest();
+    let (current, others): (Vec<_>, Vec<_>) = (batches.iter().map(|it| &it.certificate))
+        .partition(|certificate| certificate.statement.epoch == latest.epoch());
+    (others.into_iter().try_for_each(|other| epochs.verify_certificate(other.clone()).map(drop)))
+        .and_then(|()| FinalityCertificate::verify_all(&current, &latest.committee))
+        .map_err(|error| StorageError::InvalidBatch {
+            height: first_height,
+            reason: format!("here or in the next {} heights: {error}", batches.len() - 1),
+        })?;
+    Ok(batches)
+}
+
+/// Checks the batch against its certificate, but not the certificate.
+fn decode_matching_batch(
+    epochs: &EpochHistory,
+    height: Height,
+    bytes: &[u8],
+) -> Result<FinalizedBatch> {
     let reject = |reason: &str| StorageError::InvalidBatch { height, reason: reason.to_owned() };
     let finalized = codec::decode_batch(bytes).ok_or_else(|| reject("it does not decode"))?;
     let header = finalized.header();
     if header.height != height {
         return Err(reject(&format!("its certificate is for height {}", header.height)));
     }
-    epochs
-        .verify_certificate(finalized.certificate.clone())
-        .map_err(|error| reject(&error.to_string()))?;
     if finalized.batch.compute_digest() != header.batch_digest {
         return Err(reject("its requests do not match the certified batch digest"));
     }

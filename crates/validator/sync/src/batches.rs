@@ -9,7 +9,7 @@ use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use rayon::prelude::*;
-use silverbrook_storage::{StorageError, decode_certified_batch};
+use silverbrook_storage::{StorageError, decode_certified_batches};
 use silverbrook_types::{FinalizedBatch, Height, ValidatorIndex};
 
 use super::client::{Client, check_link};
@@ -108,11 +108,13 @@ impl Client<'_> {
         first_height: Height,
         batches: &[Vec<u8>],
     ) -> Result<Vec<FinalizedBatch>, StorageError> {
-        let epochs = self.epochs;
-        let verified = batches.par_iter().enumerate().map(|(index, bytes)| {
-            decode_certified_batch(epochs, first_height + index as u64, bytes)
+        let (epochs, pool) = (self.epochs, self.verification_pool);
+        let length = batches.len().div_ceil(pool.current_num_threads());
+        let verified = batches.par_chunks(length).enumerate().map(|(index, encodings)| {
+            decode_certified_batches(epochs, first_height + (index * length) as u64, encodings)
         });
-        self.verification_pool.install(|| verified.collect())
+        let chunks: Vec<_> = pool.install(|| verified.collect::<Result<_, _>>())?;
+        Ok(chunks.into_iter().flatten().collect())
     }
 }
 

@@ -579,3 +579,19 @@ fn false_aggregate_of_the_best_height_is_not_selected() {
         assert_eq!(offer.unwrap().aggregate, aggregate);
     }
 }
+
+#[test]
+fn batch_with_the_signature_of_another_height_is_not_installed() {
+    let source = Source::generate(250, None);
+    let (_directory, storage) = open_storage(&source.epochs);
+    let forging: Behaviour = |source, mut response| {
+        if let Response::Batches { first_height, batches } = &mut response {
+            let mut certificate = source.get_certificate(first_height.0);
+            certificate.signature = source.get_certificate(1).signature;
+            let forged = encode(&certificate);
+            batches[0][..forged.len()].copy_from_slice(&forged);
+        }
+        Some(response)
+    };
+    assert!(matches!(source.sync(&storage, &[forging]), Err(SyncError::MissingBatch(_))));
+}

@@ -415,3 +415,28 @@ fn overlapping_sums_and_single_votes_add_up_to_a_certificate_without_the_invalid
     let aggregation = add_vote(0).unwrap().aggregate(committee);
     assert_eq!(aggregation.result.unwrap().signers, (0..7).map(ValidatorIndex).collect());
 }
+
+#[test]
+fn certificates_verify_together_only_if_each_verifies_alone() {
+    let fixture = Fixture::new(4);
+    let valid = [1, 2, 3].map(|round| fixture.create_certificate(create_statement(round)));
+    let verify = |certificates: &[QuorumCertificate; 3]| {
+        Certificate::verify_all(&certificates.each_ref(), &fixture.committee)
+    };
+    verify(&valid).unwrap();
+    let edits: [fn(&mut [QuorumCertificate; 3]); 6] = [
+        // The sum of the signatures stays valid.
+        |[first, second, _]| std::mem::swap(&mut first.signature, &mut second.signature),
+        |[_, _, last]| last.signers.insert(ValidatorIndex(3)),
+        |[_, _, last]| last.signers.remove(ValidatorIndex(0)),
+        |[_, second, _]| second.statement.round.0 += 5,
+        |[_, second, _]| second.signature = Default::default(),
+        // The point at infinity.
+        |[first, ..]| first.signature.0 = std::array::from_fn(|index| u8::from(index == 0) << 6),
+    ];
+    for (index, edit) in edits.into_iter().enumerate() {
+        let mut certificates = valid.clone();
+        edit(&mut certificates);
+        assert!(verify(&certificates).is_err(), "edit {index}");
+    }
+}
