@@ -11,6 +11,8 @@ use crate::stages::StageTable;
 /// P8 with the default settings, and what each faulty leader that is replaced adds to it.
 pub const DELAY_BOUND_MS: u64 = 1750;
 pub const TERM_DELAY_BOUND_MS: u64 = 1100;
+/// Half a second of the peak load, in heights.
+pub const MAX_CAUGHT_UP_LAG: u64 = 16;
 /// The requests of this period form one group in the search for a backlog.
 const BACKLOG_GROUP_MS: u64 = 250;
 /// Messages that carry a vote or a certificate.
@@ -56,6 +58,10 @@ pub struct Report {
     pub max_timestamp_age_ms: u64,
     /// How far the last batch's timestamp was ahead of true time when it was finalized.
     pub final_timestamp_lead_ms: u64,
+    /// The most heights by which a running honest validator was behind, and the last time at which
+    /// one was over `MAX_CAUGHT_UP_LAG` behind.
+    pub max_height_lag: u64,
+    pub lag_end_ms: u64,
     pub height: u64,
     pub term: u64,
     /// The start of each term from 1 on, rounded up to 100 ms.

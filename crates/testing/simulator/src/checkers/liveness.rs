@@ -4,6 +4,7 @@
 use silverbrook_replica::{Phase, Status};
 use silverbrook_types::{Height, ValidatorIndex};
 
+use crate::report::MAX_CAUGHT_UP_LAG;
 use crate::simulation::Simulation;
 use crate::{Property, Violation};
 
@@ -134,6 +135,11 @@ impl Simulation<'_> {
         let is_fresh = !status.is_ready || status.finalized_height >= log.read_floor;
         let describe = || format!("machine {index} is ready below {}: {status:?}", log.read_floor);
         Property::MonotonicReads.require(is_fresh, describe)?;
+        let lag = self.safety.get_height().0.saturating_sub(status.finalized_height.0);
+        self.report.max_height_lag = self.report.max_height_lag.max(lag);
+        if lag > MAX_CAUGHT_UP_LAG {
+            self.report.lag_end_ms = self.now_ms;
+        }
         if status.finalized_height != log.progress.0 {
             log.progress = (status.finalized_height, self.now_ms);
         }
