@@ -1,4 +1,4 @@
-use silverbrook_consensus::{Consensus, ConsensusMessage};
+use silverbrook_consensus::{Certificates, Consensus, ConsensusMessage, Output};
 use silverbrook_types::*;
 
 use crate::cluster::{Cluster, TIPS, create_keys};
@@ -56,6 +56,47 @@ fn l5_new_leader_needs_one_timeout_certificate_if_no_voter_is_ahead() {
     let leader = &cluster.nodes[1].consensus;
     assert!(leader.is_established_leader());
     assert_eq!(leader.get_certified().round, Round(4));
+}
+
+/// A faulty validator reports a round without a QC, and combines that with two honest timeouts. Its
+/// certificate reaches the leader while the leader's own is being aggregated.
+#[test]
+fn l5_proposal_holds_the_leaders_own_timeout_certificate_and_not_a_peers() {
+    let mut cluster = Cluster::with_pipeline_depth(2);
+    (cluster.nodes[0].is_connected, cluster.nodes[3].is_connected) = (false, false);
+    cluster.send_complaints(&[1, 2]);
+    let (committee, now) = (cluster.committee.clone(), cluster.now);
+    let indexes = [0, 1, 2, 3].map(|node| cluster.nodes[node].index);
+    let leader = &mut cluster.nodes[1].consensus;
+    let (round, high_round) = (leader.get_round() + 2, leader.get_certified().round);
+    let sign_timeout = |node: usize, high_round| {
+        let statement = TimeoutStatement { round, high_round };
+        let digest = statement.get_signing_digest(committee.domain());
+        Vote { statement, signature: create_keys(indexes[node]).sign_vote(digest) }
+    };
+    let mut collector = VoteCollector::default();
+    let votes = [(1, high_round), (2, high_round), (0, high_round + 2)];
+    let set = votes.into_iter().find_map(|(node, high_round)| {
+        collector.add_vote(&committee, indexes[node], sign_timeout(node, high_round))
+    });
+    let Collected::Certified(timeout) =
+        collector.handle_aggregation(&committee, set.unwrap().aggregate(&committee))
+    else {
+        panic!("three timeouts make a certificate")
+    };
+
+    let certificates = leader.get_certificates();
+    let (vote, high_certificate) = (sign_timeout(3, high_round), certificates.quorum.clone());
+    let message = ConsensusMessage::Timeout { vote, high_certificate };
+    leader.handle_message(now, indexes[3], message).unwrap();
+    let Some(Output::Aggregate(set)) = leader.poll_output() else { panic!("no quorum") };
+    let certificates = Certificates { timeout: Some(timeout.into_inner()), ..certificates };
+    leader.handle_message(now, indexes[0], ConsensusMessage::Sync(certificates)).unwrap();
+    leader.handle_aggregation(set.aggregate(&committee));
+
+    cluster.nodes[0].is_connected = true;
+    cluster.deliver_messages();
+    assert!(cluster.nodes[1].consensus.is_established_leader());
 }
 
 #[test]
