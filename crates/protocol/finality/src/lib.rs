@@ -13,7 +13,7 @@ mod proof_inbox;
 mod state;
 mod verify;
 
-pub use catch_up::{CatchUp, CatchUpAction};
+pub use catch_up::{CatchUp, CatchUpAction, HistoryPeers};
 pub use certificates::CertificateStore;
 pub use message::*;
 pub use state::{Finality, FinalityError, Output};

@@ -11,6 +11,8 @@ pub struct LeaderClock {
     pub term_start_ms: u64,
     /// Every batch that arrived before this reading is finalized.
     pub finalized_ms: u64,
+    /// This validator lacks a batch that was certified this long ago, so it judges as of that time.
+    pub unseen_ms: u64,
 }
 
 impl LeaderClock {
@@ -22,6 +24,7 @@ impl LeaderClock {
     /// batch that holds it counts only until a later one is finalized, because it may be a decoy.
     pub(crate) fn get_passed_over_ms(&self, now: Time, since_ms: u64, is_ordered: bool) -> u64 {
         let until_ms = if is_ordered { self.finalized_ms } else { self.read_ms(now) };
+        let until_ms = until_ms.min(self.read_ms(now).saturating_sub(self.unseen_ms));
         until_ms.saturating_sub(since_ms.max(self.term_start_ms))
     }
 

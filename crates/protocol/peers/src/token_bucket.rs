@@ -36,6 +36,13 @@ impl TokenBucket {
         self.updated_ms = self.updated_ms.max(now_ms);
     }
 
+    /// Returns `token_count` tokens, up to the capacity. For a reservation that was not used.
+    pub fn refund(&mut self, now_ms: u64, token_count: u64) {
+        self.deficit_millitokens =
+            self.compute_deficit(now_ms).saturating_sub(to_millitokens(token_count));
+        self.updated_ms = self.updated_ms.max(now_ms);
+    }
+
     pub fn has_tokens(&self, now_ms: u64) -> bool {
         self.count_tokens(now_ms) > 0
     }
@@ -92,6 +99,16 @@ mod tests {
         assert_eq!(bucket.get_overdraft_ms(1000), 2000);
         assert!(!bucket.has_tokens(3009));
         assert!(bucket.has_tokens(3010));
+    }
+
+    #[test]
+    fn refund_restores_at_most_the_capacity() {
+        let mut bucket = TokenBucket::new(1, 10);
+        bucket.charge(0, 8);
+        for expected in [7, 10] {
+            bucket.refund(0, 5);
+            assert_eq!(bucket.count_tokens(0), expected);
+        }
     }
 
     #[test]

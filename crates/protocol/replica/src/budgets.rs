@@ -5,8 +5,14 @@ use silverbrook_peers::{FIRST_BAN_MS, TokenBucket};
 use silverbrook_types::limits::MAX_MESSAGE_BYTES;
 use silverbrook_types::{Committee, Time, ValidatorIndex};
 
-/// What a peer's budget is charged for a finalized height.
-pub const HISTORY_REPLY_BYTES: usize = 512 << 10;
+/// What both sides reserve for a finalized height until its size is known: about that at the peak load.
+const HISTORY_REPLY_BYTES: u64 = 192 << 10;
+/// The least that a reply counts for, because its request is not charged as a frame.
+const MIN_REPLY_BYTES: u64 = 16 << 10;
+/// The requests to one peer that may stay unanswered, at most half of its budget of frames. They
+/// also bound its late responses, which are free only up to a count.
+const MAX_UNANSWERED_PER_SECOND: u64 = 12;
+const MAX_UNANSWERED_BURST: u64 = 16;
 /// What all peers together may request: a faulty third gets 64 Mbit/s. That is enough for one that
 /// catches up, which asks every peer and may also use up each one's burst.
 const TOTAL_SERVE_BYTES_PER_SECOND: u64 = 24_000_000;
@@ -46,6 +52,8 @@ pub struct PeerBudgets {
     leader_weight: u64,
     leader_frame_burst: u64,
     burst_bytes: u64,
+    /// The unanswered requests to each peer that only an urgent one may use.
+    urgent_request_count: u64,
 }
 
 #[derive(Clone)]
@@ -53,6 +61,8 @@ struct Budget {
     serve: TokenBucket,
     /// An estimate of the peer's `serve` bucket for this validator.
     remote_serve: TokenBucket,
+    /// This validator's requests to the peer. An answer returns its token.
+    unanswered: TokenBucket,
     unsolicited: TokenBucket,
     frames: TokenBucket,
     request_frames: TokenBucket,
@@ -71,7 +81,11 @@ impl PeerBudgets {
         let frame_rate = VOTES_PER_FRAME * TOTAL_FRAMES_PER_SECOND / size;
         let request_rate = TOTAL_REQUEST_FRAMES_PER_SECOND / size;
         let serve = TokenBucket::new(serve_rate, MAX_MESSAGE_BYTES as u64);
+        let leader_burst = TOTAL_LEADER_BURST_FRAMES / size;
+        let unanswered_rate = MAX_UNANSWERED_PER_SECOND.min(TOTAL_FRAMES_PER_SECOND / size / 2);
+        let unanswered_burst = MAX_UNANSWERED_BURST.min(leader_burst / 2);
         let budget = Budget {
+            unanswered: TokenBucket::new(unanswered_rate, unanswered_burst),
             remote_serve: serve.clone(),
             serve,
             unsolicited: TokenBucket::new(
@@ -93,6 +107,7 @@ impl PeerBudgets {
             leader_weight: MAX_LEADER_WEIGHT.min(1 + committee.max_faulty() as u64),
             leader_frame_burst: VOTES_PER_FRAME * TOTAL_LEADER_BURST_FRAMES / size,
             burst_bytes: TOTAL_UNSOLICITED_BURST_BYTES / sharing_size,
+            urgent_request_count: unanswered_burst / 2,
         }
     }
 
@@ -118,18 +133,70 @@ impl PeerBudgets {
         byte_count: usize,
         is_leader: bool,
     ) {
+        let byte_count = MIN_REPLY_BYTES.max(byte_count as u64);
         if let Some(budget) = self.budgets.get_mut(peer.as_usize()) {
-            budget.serve.charge(now.monotonic_ms, byte_count as u64);
+            budget.serve.charge(now.monotonic_ms, byte_count);
         }
-        let weight = if is_leader { self.leader_weight } else { 1 };
-        self.shared_serve.charge(now.monotonic_ms, weight * byte_count as u64);
+        self.shared_serve.charge(now.monotonic_ms, self.get_weight(is_leader) * byte_count);
+    }
+
+    /// Charges `peer` for a finalized height that is yet to be read from storage.
+    pub fn reserve_history_reply(&mut self, now: Time, peer: ValidatorIndex, is_leader: bool) {
+        self.charge_reply(now, peer, HISTORY_REPLY_BYTES as usize, is_leader);
+    }
+
+    /// Replaces that reservation with the `byte_count` that was sent.
+    pub fn settle_history_reply(
+        &mut self,
+        now: Time,
+        peer: ValidatorIndex,
+        byte_count: usize,
+        is_leader: bool,
+    ) {
+        self.charge_reply(now, peer, byte_count, is_leader);
+        if let Some(budget) = self.budgets.get_mut(peer.as_usize()) {
+            budget.serve.refund(now.monotonic_ms, HISTORY_REPLY_BYTES);
+        }
+        let byte_count = self.get_weight(is_leader) * HISTORY_REPLY_BYTES;
+        self.shared_serve.refund(now.monotonic_ms, byte_count);
+    }
+
+    fn get_weight(&self, is_leader: bool) -> u64 {
+        if is_leader { self.leader_weight } else { 1 }
     }
 
     /// Counts a request for a finalized height, unless it would exceed the budget that `peer` gives this validator.
     pub fn try_acquire_history_request(&mut self, now: Time, peer: ValidatorIndex) -> bool {
         self.budgets.get_mut(peer.as_usize()).is_some_and(|budget| {
-            budget.remote_serve.try_acquire(now.monotonic_ms, HISTORY_REPLY_BYTES as u64)
+            budget.unanswered.has_tokens(now.monotonic_ms)
+                && budget.remote_serve.try_acquire(now.monotonic_ms, HISTORY_REPLY_BYTES)
+                && budget.unanswered.try_acquire(now.monotonic_ms, 1)
         })
+    }
+
+    /// The same for a pull. It `is_urgent` if all other progress waits for it.
+    pub fn try_acquire_pull(&mut self, now: Time, peer: ValidatorIndex, is_urgent: bool) -> bool {
+        let reserved_count = if is_urgent { 0 } else { self.urgent_request_count };
+        self.budgets.get_mut(peer.as_usize()).is_some_and(|budget| {
+            budget.unanswered.count_tokens(now.monotonic_ms) > reserved_count
+                && budget.unanswered.try_acquire(now.monotonic_ms, 1)
+        })
+    }
+
+    /// `peer` has answered a request of this validator with `byte_count`, and has charged it those.
+    pub fn record_answer(
+        &mut self,
+        now: Time,
+        peer: ValidatorIndex,
+        byte_count: usize,
+        is_history: bool,
+    ) {
+        if let Some(Budget { remote_serve, unanswered, .. }) = self.budgets.get_mut(peer.as_usize())
+        {
+            unanswered.refund(now.monotonic_ms, 1);
+            remote_serve.charge(now.monotonic_ms, MIN_REPLY_BYTES.max(byte_count as u64));
+            remote_serve.refund(now.monotonic_ms, if is_history { HISTORY_REPLY_BYTES } else { 0 });
+        }
     }
 
     /// The term of `leader` has ended. Its messages and their relayed copies may arrive until `until_ms`.

@@ -21,6 +21,7 @@ use silverbrook_types::{
 };
 
 use crate::batch_payload::BatchPayload;
+use crate::budgets::PeerBudgets;
 use crate::job::Task;
 use crate::loss_detector::LossDetector;
 use crate::missed_shards::MissedShards;
@@ -246,11 +247,13 @@ impl Dissemination {
         self.broadcaster.retain(|topic| is_current(view, topic));
     }
 
-    /// `missing_batch` is the newest batch that the chain needs and the store lacks.
+    /// `missing_batch` is the newest batch that the chain needs and the store lacks. While `is_fetching`,
+    /// the proofs of certified heights come with those heights.
     pub fn handle_tick(
         &mut self,
         view: &View,
-        missing_batch: Option<BatchId>,
+        (missing_batch, is_fetching): (Option<BatchId>, bool),
+        budgets: &mut PeerBudgets,
         outbox: &mut Outbox,
     ) {
         if self.loss_detector.detect_loss(view.now, self.broadcaster.get_oldest_unfinished()) {
@@ -264,10 +267,12 @@ impl Dissemination {
             let base = if is_fork { view.batches.get_committed() } else { view.batches.get_tip() };
             pulls.push((Item::Batches { tip, base_height: base.height }, target_count));
         }
-        let max_height = self.claimed_proved_height.max(view.certificates.get_certified_height());
+        let certified_height = view.certificates.get_certified_height();
+        let min_height = if is_fetching { certified_height.next() } else { Height(0) };
+        let heights = min_height..=self.claimed_proved_height.max(certified_height);
         let unproved = view.finality.list_unproved().into_iter().map(|(batch, _)| batch);
         let missing: Vec<_> = unproved
-            .filter(|batch| batch.height <= max_height && !view.finality.has_proof(*batch))
+            .filter(|batch| heights.contains(&batch.height) && !view.finality.has_proof(*batch))
             .map(|batch| batch.id)
             .collect();
         let due = self.proof_puller.take_due(view.now, &missing).into_iter();
@@ -279,6 +284,8 @@ impl Dissemination {
             if let (Item::Proof(_), Some(holder), [_, .., last]) = (&item, holder, &mut peers[..]) {
                 *last = holder;
             }
+            let is_urgent = !matches!(item, Item::Proof(id) if Some(&id) != missing.first());
+            peers.retain(|&peer| budgets.try_acquire_pull(view.now, peer, is_urgent));
             outbox.send_request(peers, Message::Pull(item));
         }
         // A false claim causes pulls only for the batches that exist now.

@@ -242,6 +242,11 @@ impl Gossip {
         }
     }
 
+    /// Tells `peers` of a change of the profile that cannot wait for their turn.
+    pub fn publish_status(&self, view: &View, peers: &[ValidatorIndex], outbox: &mut Outbox) {
+        peers.iter().for_each(|&peer| self.send_status(view, peer, StatusKind::Update, outbox));
+    }
+
     pub fn get_probe_results(&self, peers: &PeerTable) -> ProbeResults {
         ProbeResults {
             sample_size: peers.usable().as_slice().len().min(MAX_SAMPLE_SIZE) as u64,

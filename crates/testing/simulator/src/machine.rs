@@ -98,6 +98,10 @@ pub enum Input {
     Proof(Box<BatchProof>),
     Synced(u64),
     FinalizedSynced(Height),
+    HistoryServed {
+        to: ValidatorIndex,
+        byte_count: usize,
+    },
     /// Another service has received invalid data from this peer.
     Offender(ValidatorIndex),
 }

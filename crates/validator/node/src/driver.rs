@@ -189,6 +189,7 @@ impl<'a> Driver<'a> {
             }
             self.replica.set_aggregation_load(handles.aggregation.get_load());
             self.replica.set_prover_warm(self.workers.prover.is_warm());
+            self.replica.set_syncing(self.workers.state_sync.is_running());
             self.check_pending_ids();
             self.replica.handle_tick(self.get_time());
             self.stage_timer.handle_progress(self.replica.get_progress(), &self.handles.metrics);
@@ -276,6 +277,9 @@ impl<'a> Driver<'a> {
             }
             Input::Change(..) | Input::JobResult { .. } | Input::Synced { .. } => {}
             Input::Proof(proof) => self.replica.handle_proof(now, *proof),
+            Input::HistoryServed { to, byte_count } => {
+                self.replica.handle_history_served(now, to, byte_count)
+            }
             Input::Rebuild => self.needs_rebuild = true,
             Input::Offender(peer) => self.replica.handle_malformed(now, peer),
         }
@@ -319,7 +323,7 @@ impl<'a> Driver<'a> {
             let (handles, generation, epoch) =
                 (self.handles, self.generation, self.replica.epoch());
             match output {
-                Output::Send { to, message } => send_message(handles, epoch, &to, &message),
+                Output::Send { to, message } => _ = send_message(handles, epoch, &to, &message),
                 Output::Store { sequence, record } => {
                     self.stage_timer.handle_record(&record);
                     records.push(sequence, record);
@@ -435,11 +439,19 @@ fn wrap_replica(replica: Replica, _: &Context) -> Participant {
     replica
 }
 
-fn send_message(handles: &Handles, epoch: Epoch, to: &[ValidatorIndex], message: &Message) {
+/// Returns the size of the frame.
+fn send_message(
+    handles: &Handles,
+    epoch: Epoch,
+    to: &[ValidatorIndex],
+    message: &Message,
+) -> usize {
     let frame = encode(&(epoch, message));
-    handles.metrics.record_messages("sent", message.get_name(), to.len(), frame.len());
+    let byte_count = frame.len();
+    handles.metrics.record_messages("sent", message.get_name(), to.len(), byte_count);
     let lane = if message.is_bulk() { Lane::Bulk } else { Lane::Priority };
     handles.network.send(to, lane, frame.into());
+    byte_count
 }
 
 /// A failed read does not stop the node, or a peer could keep it in a restart loop.
@@ -453,7 +465,9 @@ fn serve_history(handles: &Handles, epoch: Epoch, to: ValidatorIndex, height: He
         tracing::warn!(%height, %to, %error, "cannot serve a height to a peer");
         None
     });
-    send_message(handles, epoch, &[to], &Message::History(HistoryResponse { height, entry }));
+    let message = Message::History(HistoryResponse { height, entry });
+    let byte_count = send_message(handles, epoch, &[to], &message);
+    handles.driver.send(Input::HistoryServed { to, byte_count });
 }
 
 fn store_evidence(handles: &Handles, epoch: Epoch, evidence: &Evidence) -> Result<(), NodeError> {

@@ -31,6 +31,11 @@ pub(crate) enum Input {
         generation: u64,
         watermark: Watermark,
     },
+    /// The size of the frame that has answered an `Output::ServeHistory`.
+    HistoryServed {
+        to: ValidatorIndex,
+        byte_count: usize,
+    },
     /// Storage has moved ahead through a state sync: build a new replica from it.
     Rebuild,
     /// This peer sent another service an objectively invalid message.

@@ -119,7 +119,6 @@ impl StateSyncHandle {
     }
 
     /// Whether a sync is downloading heights above the finalized one. It is false for the rebuilt replica.
-    #[expect(dead_code)]
     pub fn is_running(&self) -> bool {
         self.is_running.load(Ordering::Relaxed)
     }

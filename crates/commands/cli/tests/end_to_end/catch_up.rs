@@ -35,7 +35,6 @@ fn validator_that_was_ready_serves_reads_after_a_state_sync_without_a_quorum() {
 }
 
 #[test]
-#[ignore = "known failure: it accepts requests that it cannot see ordered, and complains of the leader"]
 fn validator_that_is_far_behind_is_not_ready() {
     let (_machine, workspace) = (lock_machine(), Workspace::new());
     let devnet = workspace.start_devnet("--accounts 8 --set storage.proof_margin=10000");

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 use silverbrook_finality::{
-    CatchUp, CatchUpAction, HistoryResponse, Output, VerifiedHistory, VerifiedProof,
+    CatchUp, CatchUpAction, HistoryPeers, HistoryResponse, Output, VerifiedHistory, VerifiedProof,
 };
 use silverbrook_types::limits::{MAX_UNFINALIZED_BATCHES, RETRY_INTERVAL_MS};
 use silverbrook_types::{AvailablePeers, Height, Record, Signed, Time, ValidatorIndex};
@@ -19,15 +19,34 @@ const PEER_COUNT: u16 = 30;
 /// A validator that is behind.
 struct Follower {
     catch_up: CatchUp,
-    peers: AvailablePeers,
+    peers: Peers,
     rng: StdRng,
     finalized_height: Height,
     target_height: Height,
     is_next_in_chain: bool,
     held_heights: BTreeSet<Height>,
-    /// Their budgets for this validator are used up.
-    exhausted_peers: BTreeSet<ValidatorIndex>,
     state_sync_count: usize,
+}
+
+struct Peers {
+    usable: AvailablePeers,
+    /// Their budgets for this validator are used up.
+    exhausted: BTreeSet<ValidatorIndex>,
+    lagging: BTreeSet<ValidatorIndex>,
+}
+
+impl HistoryPeers for Peers {
+    fn usable(&self) -> &AvailablePeers {
+        &self.usable
+    }
+
+    fn is_preferred(&self, peer: ValidatorIndex) -> bool {
+        !self.lagging.contains(&peer)
+    }
+
+    fn try_acquire_request(&mut self, peer: ValidatorIndex) -> bool {
+        !self.exhausted.contains(&peer)
+    }
 }
 
 impl Follower {
@@ -36,13 +55,12 @@ impl Follower {
         (1..=PEER_COUNT).for_each(|peer| peers.set_available(ValidatorIndex(peer), true));
         Self {
             catch_up: CatchUp::default(),
-            peers,
+            peers: Peers { usable: peers, exhausted: BTreeSet::new(), lagging: BTreeSet::new() },
             rng: StdRng::seed_from_u64(seed),
             finalized_height: Height(0),
             target_height: Height(target_height),
             is_next_in_chain: false,
             held_heights: BTreeSet::new(),
-            exhausted_peers: BTreeSet::new(),
             state_sync_count: 0,
         }
     }
@@ -55,9 +73,7 @@ impl Follower {
         let (now, heights) =
             (Time { monotonic_ms, unix_ms: 0 }, (self.finalized_height, self.target_height));
         let mut requests = Vec::new();
-        let Self { catch_up, is_next_in_chain, held_heights, exhausted_peers, peers, rng, .. } =
-            self;
-        let peers = (&*peers, |peer| !exhausted_peers.contains(&peer));
+        let Self { catch_up, is_next_in_chain, held_heights, peers, rng, .. } = self;
         let is_held = |height| held_heights.contains(&height);
         for action in catch_up.poll_actions(now, heights, *is_next_in_chain, is_held, peers, rng) {
             match action {
@@ -118,9 +134,58 @@ fn f4_source_whose_budget_is_used_up_is_replaced_by_another_peer() {
         let mut follower = Follower::new(seed, 200);
         let (source, height) = follower.poll_requests(0)[0];
         assert!(follower.answer_request((source, height), true));
-        follower.exhausted_peers.extend(is_exhausted.then_some(source));
+        follower.peers.exhausted.extend(is_exhausted.then_some(source));
         let [(target, _)] = follower.poll_requests(1)[..] else { panic!("expected one request") };
         assert_eq!(target != source, is_exhausted);
+    }
+}
+
+#[test]
+fn f4_no_height_is_requested_without_a_budget_or_during_a_state_sync() {
+    let mut follower = Follower::new(0, 200);
+    follower.peers.exhausted.extend((1..=PEER_COUNT).map(ValidatorIndex));
+    assert_eq!(follower.poll_requests(0), []);
+    follower.peers.exhausted.clear();
+    follower.catch_up.set_syncing(true);
+    assert_eq!(follower.poll_requests(1), []);
+    follower.catch_up.set_syncing(false);
+    assert_ne!(follower.poll_requests(2), []);
+}
+
+#[test]
+fn f4_lagging_peer_is_asked_only_if_the_others_do_not_answer_or_lag_too() {
+    let mut follower = Follower::new(0, 200);
+    let lagging = BTreeSet::from_iter((1..=PEER_COUNT / 3).map(ValidatorIndex));
+    follower.peers.lagging.clone_from(&lagging);
+    let mut is_lagging_asked =
+        |now_ms| follower.poll_requests(now_ms).iter().any(|(peer, _)| lagging.contains(peer));
+    assert!(!is_lagging_asked(0) && is_lagging_asked(RETRY_INTERVAL_MS));
+    let mut follower = Follower::new(0, 200);
+    follower.peers.lagging.extend((1..=PEER_COUNT).map(ValidatorIndex));
+    assert_ne!(follower.poll_requests(0), []);
+}
+
+#[test]
+fn f4_unanswered_request_holds_up_no_later_one_and_is_repeated_to_one_source() {
+    let mut follower = Follower::new(0, 200);
+    let mut highest = Height(0);
+    for now_ms in 0..RETRY_INTERVAL_MS {
+        for request in follower.poll_requests(now_ms).into_iter().filter(|it| it.1 > Height(2)) {
+            assert!(follower.answer_request(request, true));
+            highest = highest.max(request.1);
+        }
+    }
+    assert_eq!(highest, Height(MAX_UNFINALIZED_BATCHES));
+    let requests = follower.poll_requests(RETRY_INTERVAL_MS);
+    assert!(requests.iter().map(|(_, height)| height.0).eq([1, 2]), "{requests:?}");
+}
+
+#[test]
+fn f4_only_the_lowest_request_is_repeated_twice_while_no_answer_arrives() {
+    let mut follower = Follower::new(0, 200);
+    for index in 0..10 {
+        let requests = follower.poll_requests(index * RETRY_INTERVAL_MS);
+        assert_eq!(requests.iter().all(|&(_, height)| height == Height(1)), index >= 2);
     }
 }
 

@@ -23,7 +23,7 @@ const DEADLINES: Deadlines = Deadlines {
     load_ms: 0,
     fair_share: 200,
     total_share: 80_000,
-    clock: LeaderClock { stopped_ms: 0, term_start_ms: 0, finalized_ms: 0 },
+    clock: LeaderClock { stopped_ms: 0, term_start_ms: 0, finalized_ms: 0, unseen_ms: 0 },
 };
 
 fn create_time(time_ms: u64) -> Time {

@@ -51,6 +51,13 @@ fn r3_report_holds_one_quantum_with_the_own_member_first_and_has_a_constant_rate
 }
 
 #[test]
+fn r3_request_is_judged_only_up_to_the_first_certified_batch_that_is_missing() {
+    let mut fixture = Fixture::new(&[create_request(0, 7, 10)]);
+    fixture.deadlines.clock.unseen_ms = 3000;
+    assert_eq!([3480, 3500].map(|time_ms| fixture.poll_report(time_ms)), [None, Some(vec![7])]);
+}
+
+#[test]
 fn r3_large_request_and_load_give_more_time_and_a_stall_does_not_count() {
     for (cost, load_ms, stopped_ms, due_ms) in
         [(200, 0, 0, 1000), (10, 400, 0, 700), (10, 0, 3000, 3500)]

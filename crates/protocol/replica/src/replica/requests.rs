@@ -92,6 +92,10 @@ impl Replica {
         while let Some(group) = self.queue.start_check(now, history, is_established) {
             outbox.start_job(Task::Requests(group));
         }
+        // Rule F4. It cannot see which requests the leader has ordered.
+        if self.lag.is_behind() {
+            return;
+        }
         let held = self.forwarder.iterate_held();
         if let Some(requests) = self.reporter.poll_report(now, held, history, deadlines) {
             let everyone = Recipients::Listed(context.committee.validators().collect());

@@ -107,6 +107,7 @@ impl Replica {
     /// See [`Status::is_ready`].
     pub fn is_ready(&self) -> bool {
         self.boot_height.is_some_and(|height| self.outbox.synced_height() >= height)
+            && !self.lag.is_behind()
     }
 
     /// Rule V1: whether this validator keeps its prover warm.

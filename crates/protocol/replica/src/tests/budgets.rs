@@ -30,7 +30,6 @@ fn flood_with_requests(duration_ms: u64, is_leader: bool) -> (usize, u64) {
 
 /// The peak load adds 29 heights a second.
 #[test]
-#[ignore = "known failure: all peers together serve 46 heights a second"]
 fn b4_lagging_validator_may_request_three_times_the_heights_of_the_peak_load() {
     for size in [16, 400] {
         let mut budgets = PeerBudgets::new(&create_committee(size));
@@ -44,6 +43,68 @@ fn b4_lagging_validator_may_request_three_times_the_heights_of_the_peak_load() {
         let rate = count_requests(60_000..120_000) / 60;
         assert!(rate >= 90, "{size} validators serve {rate} heights a second");
     }
+}
+
+/// The heights that one of 16 validators gets from one peer in 100 s, if it asks whenever its account allows.
+fn count_served_heights(height_bytes: usize) -> usize {
+    let (peer, committee) = (ValidatorIndex(1), create_committee(16));
+    let [mut requester, mut server] = [(); 2].map(|()| PeerBudgets::new(&committee));
+    let is_served = |&now: &Time| {
+        let is_requested = requester.try_acquire_history_request(now, peer);
+        if is_requested {
+            assert!(server.may_serve(now, peer), "dropped a request at {now:?}");
+            server.reserve_history_reply(now, peer, false);
+            server.settle_history_reply(now, peer, height_bytes, false);
+            requester.record_answer(now, peer, height_bytes, true);
+        }
+        is_requested
+    };
+    (0..100_000).map(create_time).filter(is_served).count()
+}
+
+#[test]
+fn b4_both_sides_charge_a_height_its_actual_size() {
+    for height_bytes in [100_000, 2_000_000] {
+        let byte_count = count_served_heights(height_bytes) * height_bytes;
+        assert!((150_000_000..160_000_000).contains(&byte_count), "{byte_count} bytes");
+    }
+}
+
+#[test]
+fn b4_unanswered_requests_leave_half_of_the_frames_that_a_leader_admits() {
+    for size in COMMITTEE_SIZES {
+        let (peer, committee) = (ValidatorIndex(1), create_committee(size));
+        let [mut sender, mut leader] = [(); 2].map(|()| PeerBudgets::new(&committee));
+        for now in (0..10_000).map(create_time) {
+            while sender.try_acquire_pull(now, peer, true)
+                || sender.try_acquire_history_request(now, peer)
+            {
+                for _ in 0..2 {
+                    leader.limit_frame_burst(now, peer);
+                    assert_eq!(leader.charge_unsolicited(now, peer, (50, false)), None, "{size}");
+                }
+            }
+        }
+    }
+}
+
+#[test]
+fn b4_responses_that_are_four_seconds_late_are_free() {
+    let (peer, committee) = (ValidatorIndex(1), create_committee(4));
+    let mut budgets = PeerBudgets::new(&committee);
+    let mut outbox = Outbox::new(&committee, ValidatorIndex(0), Height(0));
+    let times = (0..4000).map(create_time);
+    let request_count = (times.filter(|&now| budgets.try_acquire_history_request(now, peer)))
+        .map(|_| outbox.send_request(vec![peer], Message::HistoryRequest(Height(1))))
+        .count();
+    assert!(request_count > 0 && (0..request_count).all(|_| outbox.record_response(peer)));
+}
+
+#[test]
+fn b4_later_pulls_leave_a_budget_for_an_urgent_one() {
+    let (mut budgets, now) = (create_budgets(), create_time(0));
+    while budgets.try_acquire_pull(now, HONEST, false) {}
+    assert!(budgets.try_acquire_pull(now, HONEST, true));
 }
 
 #[test]

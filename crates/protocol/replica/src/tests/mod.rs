@@ -8,6 +8,7 @@ mod budgets;
 mod collectors;
 mod delegations;
 mod follower_queue;
+mod lag;
 mod monitor;
 mod pacers;
 mod penalties;

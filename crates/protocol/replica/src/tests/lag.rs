@@ -1,0 +1,48 @@
+use super::*;
+use crate::lag::LagTracker;
+
+/// Whether the validator is behind after each of `lags`, which are a second apart.
+fn list_states<const COUNT: usize>(lags: [u64; COUNT]) -> [bool; COUNT] {
+    let (mut tracker, mut time_ms) = (LagTracker::default(), 0);
+    lags.map(|lag| {
+        time_ms += 1000;
+        tracker.record_lag(create_time(time_ms), lag);
+        tracker.is_behind()
+    })
+}
+
+#[test]
+fn f4_lag_that_a_leader_can_cause_makes_no_validator_behind() {
+    assert_eq!(list_states([64, 64, 80, 0]), [false; 4]);
+}
+
+#[test]
+fn f4_validator_whose_lag_varies_stays_behind_until_it_has_caught_up() {
+    let lags = [100, 90, 100, 40, 90, 20, 100, 16, 90];
+    assert_eq!(list_states(lags), [true, true, true, true, true, true, true, false, false]);
+}
+
+#[test]
+fn f4_withheld_certificates_keep_a_validator_behind_for_five_seconds_at_most() {
+    assert_eq!(list_states([100, 64, 64, 64, 64, 64]), [true, true, true, true, true, false]);
+}
+
+#[test]
+fn r3_missing_batch_delays_the_judgement_until_it_arrives() {
+    let mut tracker = LagTracker::default();
+    for (clock_ms, committed, certified, expected_ms) in
+        [(0, 5, 5, 0), (1000, 5, 9, 0), (2000, 5, 20, 750), (3000, 9, 30, 750), (3100, 30, 30, 0)]
+    {
+        let heights = (Height(committed), Height(certified));
+        assert_eq!(tracker.measure_unseen_ms(clock_ms, heights), expected_ms, "at {clock_ms} ms");
+    }
+}
+
+#[test]
+fn r3_leader_that_withholds_every_batch_until_it_is_pulled_gains_only_the_time_of_one_pull() {
+    let mut tracker = LagTracker::default();
+    for index in 0..10_000_u64 {
+        let heights = (Height(index.saturating_sub(10)), Height(index));
+        assert!(tracker.measure_unseen_ms(35 * index, heights) < 100);
+    }
+}
