@@ -90,7 +90,7 @@ impl Replica {
             leader: self.shared.consensus.get_leader(0),
             leader_timeout_ms: self.shared.settings.leader_timeout_ms,
             round: self.shared.consensus.get_round(),
-            ordered_height: self.shared.batches.get_tip().height,
+            ordered_height: self.shared.batches.get_promised_height(),
             committed_height: self.shared.batches.get_committed().height,
             proved_height: self.shared.finality.get_proved_height(),
             finalized_height: self.outbox.synced_height(),

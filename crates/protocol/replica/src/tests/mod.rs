@@ -10,6 +10,7 @@ mod delegations;
 mod follower_queue;
 mod lag;
 mod monitor;
+mod ordered_height;
 mod pacers;
 mod penalties;
 mod pending_changes;
