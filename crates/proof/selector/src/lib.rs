@@ -10,8 +10,8 @@ mod circuit;
 
 pub use silverbrook_circuit::SizeClass;
 pub use silverbrook_recursion2::{
-    AggregationError, Checkpoint, GenesisPlan, MAX_RANGE_PROOF_BYTES, MAX_STEP_RANGES, RangeError,
-    RangeProof, RangeStatement, StaleKeysError, clear_proving_keys,
+    AggregationError, CancellationToken, Checkpoint, GenesisPlan, MAX_RANGE_PROOF_BYTES,
+    MAX_STEP_RANGES, RangeError, RangeProof, RangeStatement, StaleKeysError, clear_proving_keys,
 };
 use silverbrook_types::{
     Batch, BatchProof, Digest, Epoch, EpochHistory, EpochState, Height, HistoryLeaf,

@@ -8,6 +8,7 @@ use silverbrook_stark::{PackedTrace, ProvingKey, TreeTop};
 use silverbrook_types::GenesisRoot;
 
 use crate::builder::{Builder, Circuit};
+use crate::cancellation::check_cancellation;
 use crate::layout::find_layout;
 use crate::tables::CircuitTable;
 use crate::{
@@ -123,6 +124,7 @@ impl KeySet {
         statement: RangeStatement,
         children: &[&dyn Slot],
     ) -> Result<RangeProof, AggregationError> {
+        check_cancellation()?;
         let (layout_index, witness) = self.assign_slots(&statement.genesis_root, children);
         let circuit = build_step(Builder::new(), &witness);
         if let Some(check) = circuit.get_failed_checks().first() {
@@ -140,6 +142,7 @@ impl KeySet {
         layout_index: usize,
         circuit: Circuit,
     ) -> Result<Vec<u8>, AggregationError> {
+        check_cancellation()?;
         let circuit = circuit.pad(self.get_layouts()[layout_index].shape.log_heights);
         let key = self.take_proving_key(layout_index, &circuit)?;
         let (traces, public_values) = (circuit.create_traces(), circuit.get_public_values());

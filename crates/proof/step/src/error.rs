@@ -64,4 +64,6 @@ pub enum AggregationError {
     StaleKey(String),
     #[error("the step circuit fails its `{0}` check on valid children, which is a bug")]
     Unsatisfied(&'static str),
+    #[error("the aggregation was cancelled")]
+    Cancelled,
 }

@@ -13,6 +13,7 @@
 
 mod aggregation;
 pub mod builder;
+mod cancellation;
 mod error;
 mod fingerprint;
 pub mod genesis;
@@ -31,6 +32,7 @@ mod tests;
 pub mod verifier;
 
 pub use aggregation::{StepInput, VerifiedInput, clear_proving_keys};
+pub use cancellation::CancellationToken;
 pub use error::{AggregationError, RangeError, StaleKeysError};
 pub use genesis::GenesisPlan;
 pub use keys::{KeyPath, KeySet, KeyTree, StepFamily};

@@ -10,6 +10,8 @@ pub enum Output {
     Send { to: Vec<ValidatorIndex>, message: Message },
     /// Run it off the scheduler's thread, then call [`handle_job_result`](crate::Scheduler::handle_job_result).
     Prove(Job),
+    /// A verified proof has made the running job obsolete. End it early, and report its result as usual.
+    Cancel,
     /// A verified aggregate, longer than every earlier one. Once it is durable, the batch proofs
     /// that it covers may be deleted.
     Store(RangeProof),

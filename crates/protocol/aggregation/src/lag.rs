@@ -13,6 +13,9 @@ const LAG_MS_PER_INTERVAL_MS: u64 = 30;
 /// The interval falls at most this many times as fast as it rises. Validators receive an aggregate at
 /// different times, and must still derive about the same interval.
 const DECAY_FACTOR: u64 = 6;
+/// Under half of `THROTTLE_LAG_MS`, it also falls exponentially, with this time constant. A long
+/// interval beside so short a lag remains from an outage, and not from slow steps.
+const RECOVERY_TIME_MS: u64 = 1_000;
 /// While capacity is short, each batch outside the aggregate also asks for this much of the interval.
 /// The lag shows a new backlog only 30 s later, so on its own it would make the interval oscillate.
 const INTERVAL_MS_PER_BATCH: u64 = 8;
@@ -101,11 +104,16 @@ impl BatchThrottle {
         let max_floor_ms = lag_ms * MAX_FLOOR_PERCENT / 100 / batch_count.max(1);
         let floor_ms =
             if is_short { (batch_count * INTERVAL_MS_PER_BATCH).min(max_floor_ms) } else { 0 };
-        let max_change_ms = DECAY_FACTOR * (now_ms - self.update_time_ms);
+        let elapsed_ms = now_ms - self.update_time_ms;
+        let max_change_ms = DECAY_FACTOR * elapsed_ms;
+        let max_fall_ms = match lag_ms > THROTTLE_LAG_MS / 2 {
+            true => max_change_ms,
+            false => max_change_ms.max(self.excess_lag_ms * elapsed_ms / RECOVERY_TIME_MS),
+        };
         self.excess_lag_ms = lag_ms
             .saturating_sub(THROTTLE_LAG_MS)
             .max((floor_ms * LAG_MS_PER_INTERVAL_MS).min(self.excess_lag_ms + max_change_ms))
-            .max(self.excess_lag_ms.saturating_sub(max_change_ms))
+            .max(self.excess_lag_ms.saturating_sub(max_fall_ms))
             .min(MAX_BATCH_INTERVAL_MS * LAG_MS_PER_INTERVAL_MS);
         self.update_time_ms = now_ms;
     }
@@ -166,8 +174,10 @@ mod tests {
             (30_000, 30_000, 0),
             (60_000, 60_000, 1_000),
             (900_000, 900_000, 5_000),
-            (901_000, 0, 4_800),
-            (925_000, 0, 0),
+            (901_000, 15_001, 4_800),
+            (901_100, 15_000, 4_320),
+            (901_200, 15_001, 4_300),
+            (923_000, 15_001, 0),
         ] {
             throttle.record_backlog(now_ms, lag_ms, 0);
             assert_eq!(throttle.get_interval_ms(), expected_ms);

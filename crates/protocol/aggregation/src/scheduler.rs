@@ -68,7 +68,11 @@ enum WorkerState {
     Proving {
         task: Task,
         start_time_ms: u64,
+        /// As planned. A leader can raise the actual count.
+        step_count: u64,
     },
+    /// The job is obsolete, and has yet to end.
+    Cancelled,
     /// The last job failed, for example because a batch proof is missing here.
     Suspended {
         until_ms: u64,
@@ -139,7 +143,7 @@ impl Scheduler {
     /// Whether this validator leaves tasks to its peers. The caller then pauses a running job, for up
     /// to [`Job::max_pause_ms`].
     pub fn is_yielding(&self, now_ms: u64) -> bool {
-        self.is_trailing && self.get_lag_ms(now_ms) < self.timing.get_urgent_lag_ms(now_ms)
+        self.is_trailing && self.get_lag_ms(now_ms) < self.timing.get_yielding_lag_ms()
     }
 
     /// A verified aggregate is in storage, from before a restart or from a state sync.
@@ -216,14 +220,17 @@ impl Scheduler {
         }
     }
 
-    /// `output` is that of the last [`Output::Prove`], or `None` if that job failed.
+    /// `output` is that of the last [`Output::Prove`], or `None` if that job failed or ended early.
     pub fn handle_job_result(
         &mut self,
         now_ms: u64,
         output: Option<JobOutput>,
         verifier: &impl Verifier,
     ) {
-        let WorkerState::Proving { task, start_time_ms } = &self.state else { return };
+        if matches!(self.state, WorkerState::Cancelled) {
+            self.state = WorkerState::Idle;
+        }
+        let WorkerState::Proving { task, start_time_ms, .. } = &self.state else { return };
         let step_count = output.as_ref().map_or(1, |output| output.step_count.max(1));
         let proof =
             output.map(|output| RangeProof { span: task.span, bytes: Arc::new(output.bytes) });
@@ -236,10 +243,7 @@ impl Scheduler {
         };
         self.timing.record_job(now_ms, *start_time_ms, step_count);
         self.state = WorkerState::Idle;
-        if !proof.span.is_aggregate() && self.get_backlog().is_relevant(proof.span) {
-            self.broadcast_message(Message::Announcement(proof.span));
-            self.server.insert_proof(proof.clone());
-        }
+        self.publish_node(&proof);
         self.insert_proof(now_ms, proof);
     }
 
@@ -253,6 +257,7 @@ impl Scheduler {
                 && now_ms < claim.time_ms + self.get_claim_timeout_ms(now_ms, span)
         });
         self.claims = claims;
+        self.cancel_obsolete_job(now_ms);
         let bounds = (backlog, self.get_max_response_end(now_ms));
         self.gossip.handle_tick(now_ms, bounds, &self.peers, &mut self.rng, &mut self.outbox);
         self.server.send_responses(now_ms, &mut self.outbox);
@@ -270,12 +275,12 @@ impl Scheduler {
         if matches!(self.state, WorkerState::Suspended { until_ms } if now_ms >= until_ms) {
             self.state = WorkerState::Idle;
         }
+        self.abandon_lost_claim(now_ms);
         let takes_task = self.timing.has_threads() && !self.is_yielding(now_ms);
         if !takes_task && matches!(self.state, WorkerState::Idle) {
             return self.outbox.take_outputs();
         }
         let is_hedging = lag_ms >= self.timing.get_hedging_lag_ms(now_ms);
-        self.abandon_lost_claim(now_ms);
         // A backoff keeps work on few validators, which is not worth slowing ordering for.
         self.claim_task(now_ms, is_hedging || self.get_min_batch_interval_ms() > 0);
         self.advance_claimed_task(now_ms);
@@ -331,7 +336,8 @@ impl Scheduler {
             };
             let slack_ms = self.timing.get_max_pause_ms(now_ms, self.estimate_steps(task.span));
             let max_pause_ms = slack_ms.saturating_sub(claim_age_ms);
-            let is_urgent = self.get_lag_ms(now_ms) >= self.timing.get_urgent_lag_ms(now_ms);
+            let is_urgent = self.get_lag_ms(now_ms) >= self.timing.get_urgent_lag_ms(now_ms)
+                && !self.is_yielding(now_ms);
             let job = Job {
                 span: task.span,
                 ranges,
@@ -339,8 +345,34 @@ impl Scheduler {
                 is_urgent,
                 leaf_length: self.leaf_length,
             };
-            self.state = WorkerState::Proving { task, start_time_ms: now_ms };
+            let step_count = job.count_steps().max(self.estimate_steps(task.span));
+            self.state = WorkerState::Proving { task, start_time_ms: now_ms, step_count };
             self.outbox.push(Output::Prove(job));
+        }
+    }
+
+    /// Rule A2. An announcement only starts a download, or a liar could stop aggregation.
+    fn cancel_obsolete_job(&mut self, now_ms: u64) {
+        let WorkerState::Proving { ref task, start_time_ms, step_count } = self.state else {
+            return;
+        };
+        let span = task.span;
+        if let Some(proof) = self.ranges.get_proof(span).cloned() {
+            // Its source may withhold it from the validators that rely on this one's claim.
+            self.publish_node(&proof);
+        } else if self.get_backlog().is_relevant(span) {
+            return self.ranges.request_proof(now_ms, span, &mut self.outbox);
+        }
+        self.timing.record_cancelled_job(now_ms, start_time_ms, step_count);
+        self.state = WorkerState::Cancelled;
+        self.outbox.push(Output::Cancel);
+    }
+
+    /// Rule A3: announces and serves a verified `proof`, if it is of a relevant node.
+    fn publish_node(&mut self, proof: &RangeProof) {
+        if !proof.span.is_aggregate() && self.get_backlog().is_relevant(proof.span) {
+            self.broadcast_message(Message::Announcement(proof.span));
+            self.server.insert_proof(proof.clone());
         }
     }
 

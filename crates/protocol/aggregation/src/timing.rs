@@ -31,10 +31,14 @@ const URGENT_BACKOFF_DIVISOR: u64 = 16;
 /// One more validator joins in per this time.
 const RANK_DELAY_MS: u64 = 125;
 const MIN_RANK_COUNT: usize = 16;
+/// By alternating size classes, a leader can multiply the planned steps of a job by this.
+const MAX_STEP_FACTOR: u64 = 3;
 
 pub(crate) struct Timing {
     thread_count: u16,
     measured_step_ms: Option<u64>,
+    measurement_time_ms: u64,
+    /// Of the last job that yielded a proof.
     last_job_end_ms: Option<u64>,
     /// Uniform in `0..1`.
     rank_fraction: f64,
@@ -50,6 +54,7 @@ impl Timing {
         Self {
             thread_count,
             measured_step_ms: None,
+            measurement_time_ms: 0,
             last_job_end_ms: None,
             rank_fraction: rng.random(),
             rank_count: MIN_RANK_COUNT,
@@ -74,7 +79,17 @@ impl Timing {
         let previous_ms =
             self.measured_step_ms.map_or(step_ms, |_| self.get_step_ms(start_time_ms));
         self.measured_step_ms = Some(previous_ms.midpoint(step_ms));
+        self.measurement_time_ms = now_ms;
         self.last_job_end_ms = Some(now_ms);
+    }
+
+    /// The job's duration gives a lower bound of the step time. A validator whose jobs are all
+    /// cancelled would otherwise never learn that it is slow.
+    pub fn record_cancelled_job(&mut self, now_ms: u64, start_time_ms: u64, step_count: u64) {
+        let min_step_ms = (now_ms - start_time_ms) / (MAX_STEP_FACTOR * step_count);
+        if min_step_ms > self.get_step_ms(now_ms) {
+            (self.measured_step_ms, self.measurement_time_ms) = (Some(min_step_ms), now_ms);
+        }
     }
 
     pub fn get_extension_lag_ms(&self, now_ms: u64) -> u64 {
@@ -83,6 +98,12 @@ impl Timing {
 
     pub fn get_urgent_lag_ms(&self, now_ms: u64) -> u64 {
         URGENT_LAG_MS.saturating_sub(2 * self.get_step_ms(now_ms))
+    }
+
+    /// The lag up to which a trailing validator leaves tasks to its peers. It ignores the measured
+    /// step time, or a slower validator would yield for less time.
+    pub fn get_yielding_lag_ms(&self) -> u64 {
+        URGENT_LAG_MS - 2 * self.get_assumed_step_ms()
     }
 
     /// How long a task must be ready and unclaimed before this validator claims it. For an urgent
@@ -126,8 +147,8 @@ impl Timing {
     fn get_step_ms(&self, now_ms: u64) -> u64 {
         let assumed_ms = self.get_assumed_step_ms();
         let Some(measured_ms) = self.measured_step_ms else { return assumed_ms };
-        let halving_count =
-            self.get_idle_ms(now_ms) / (MEASUREMENT_HALF_LIFE_STEPS * measured_ms).max(1);
+        let age_ms = now_ms.saturating_sub(self.measurement_time_ms);
+        let halving_count = age_ms / (MEASUREMENT_HALF_LIFE_STEPS * measured_ms).max(1);
         (0..halving_count.min(u32::BITS.into()))
             .fold(measured_ms, |step_ms, _| step_ms.midpoint(assumed_ms))
     }

@@ -164,6 +164,11 @@ impl Simulation<'_> {
                 };
                 self.schedule_for_process(index, 0, event);
             }
+            // The job's pending poll reports its end.
+            Output::Cancel => {
+                let cpu = &mut machine.process_mut().cpu;
+                cpu.start_background(1000 * self.now_ms, BackgroundTask::Aggregation, 0);
+            }
             Output::Store(aggregate) => machine.disk.aggregate = Some(aggregate),
             Output::ReportOffender(peer) => self.push_input(index, Input::Offender(peer)),
         }

@@ -11,6 +11,7 @@ use silverbrook_types::{Account, Amount, GenesisDescriptor, GenesisRoot, Height}
 
 use super::link::generate_empty_nodes;
 use super::{ChunkClass, ChunkSlot, ChunkWitness, MAX_STEP_CHUNKS, split_digits};
+use crate::cancellation::check_cancellation;
 use crate::verifier::ProofHints;
 use crate::{AggregationError, Checkpoint, GenesisProgress, RangeStatement};
 
@@ -112,10 +113,9 @@ impl<'a> GenesisPlan<'a> {
         unit_index: usize,
         parameters: Parameters,
     ) -> Result<Vec<ChunkSlot>, AggregationError> {
-        Ok(self
-            .get_chunk_indices(unit_index)?
-            .map(|index| self.prove_chunk(index, parameters))
-            .collect())
+        self.get_chunk_indices(unit_index)?
+            .map(|index| check_cancellation().map(|()| self.prove_chunk(index, parameters)))
+            .collect()
     }
 
     fn prove_chunk(&self, index: usize, parameters: Parameters) -> ChunkSlot {

@@ -19,9 +19,9 @@ use std::sync::LazyLock;
 
 use silverbrook_stark::Parameters;
 pub use silverbrook_step::{
-    AggregationError, Checkpoint, GenesisPlan, GenesisProgress, HistoryCheckpoint, KeySet,
-    MAX_RANGE_PROOF_BYTES, RangeError, RangeProof, RangeStatement, StaleKeysError,
-    clear_proving_keys,
+    AggregationError, CancellationToken, Checkpoint, GenesisPlan, GenesisProgress,
+    HistoryCheckpoint, KeySet, MAX_RANGE_PROOF_BYTES, RangeError, RangeProof, RangeStatement,
+    StaleKeysError, clear_proving_keys,
 };
 use silverbrook_step::{ChildKind, Slot};
 

@@ -338,6 +338,8 @@ impl Cluster {
                 let step_ms = node.machine.step_ms * self.rng.random_range(80..120) / 100;
                 node.job = Some((job, self.now_ms + step_count * step_ms));
             }
+            // A cancelled job runs to its end here, which is the worst case.
+            Output::Cancel => {}
             Output::Send { to, message } => {
                 assert!(!to.contains(&to_validator(index)));
                 let bit_count = count_bits(&message) * to.len() as u64;

@@ -8,8 +8,8 @@ use silverbrook_types::{ValidatorIndex, encode};
 
 use crate::cluster::{EncodingVerifier, create_proof};
 
-const PEER: ValidatorIndex = ValidatorIndex(1);
-const LEAF: Span = Span { start: LEAF_LENGTH, end: 2 * LEAF_LENGTH };
+pub const PEER: ValidatorIndex = ValidatorIndex(1);
+pub const LEAF: Span = Span { start: LEAF_LENGTH, end: 2 * LEAF_LENGTH };
 /// Past the lag from which a validator hedges.
 const HEDGING_TIME_MS: u64 = 20_000;
 
@@ -26,7 +26,7 @@ impl Verifier for CountingVerifier {
 }
 
 /// One of 400 validators, whose only task is `LEAF`.
-fn create_scheduler() -> Scheduler {
+pub fn create_scheduler() -> Scheduler {
     let mut peers = PeerTable::new(ValidatorIndex(0), 400);
     peers.set_connected(PEER, true);
     let mut scheduler = Scheduler::new(0, peers, 8, LEAF.end, 0);
@@ -145,7 +145,6 @@ fn lag_slows_ordering_only_for_the_time_that_the_process_ran() {
 }
 
 #[test]
-#[ignore = "known failure: the outage counts as a shortage of capacity, which takes 25 s to decay"]
 fn outage_of_the_aggregators_does_not_slow_ordering_ten_seconds_after_it() {
     const OUTAGE_END_MS: u64 = 185_000;
     const MAX_INTERVAL_MS: u64 = 250;

@@ -17,7 +17,7 @@ use silverbrook_aggregation::{
 use silverbrook_network::{Event, Inbox, Lane, Network};
 use silverbrook_peers::PeerTable;
 use silverbrook_replica::{AggregationLoad, Status};
-use silverbrook_selector::{MAX_RANGE_PROOF_BYTES, MAX_STEP_RANGES};
+use silverbrook_selector::{CancellationToken, MAX_RANGE_PROOF_BYTES, MAX_STEP_RANGES};
 use silverbrook_stark::preemption::{UrgentProof, set_preemptible_until};
 use silverbrook_storage::Storage;
 use silverbrook_types::limits::MAX_MESSAGE_BYTES;
@@ -91,6 +91,8 @@ struct Service {
     idle_since: Option<Instant>,
     /// Present while the scheduler yields. It pauses a job as a batch proof does.
     pause: Option<UrgentProof>,
+    /// That of the last job.
+    cancellation: CancellationToken,
     job_sender: Sender<JobResult>,
     job_results: Receiver<JobResult>,
     waker: Waker,
@@ -160,6 +162,7 @@ fn run_scheduler(handles: Arc<Handles>, inbox: &mut Inbox) -> Result<(), NodeErr
         inherited_timestamp_ms: None,
         idle_since: None,
         pause: None,
+        cancellation: CancellationToken::default(),
         job_sender,
         job_results,
         waker: waker.clone(),
@@ -184,6 +187,8 @@ fn run_scheduler(handles: Arc<Handles>, inbox: &mut Inbox) -> Result<(), NodeErr
             std::thread::park_timeout(TICK_INTERVAL);
         }
     }
+    // Nothing receives the result of a running job.
+    service.cancellation.cancel();
     Ok(())
 }
 
@@ -307,6 +312,7 @@ impl Service {
                 network.send(&to, Lane::Aggregation, frame.into());
             }
             Output::Prove(job) => self.start_job(job)?,
+            Output::Cancel => self.cancellation.cancel(),
             Output::Store(aggregate) => self.store_aggregate(&aggregate)?,
             Output::ReportOffender(peer) => self.report_offender(peer, "an invalid range proof"),
         }
@@ -320,7 +326,7 @@ impl Service {
         }
     }
 
-    fn start_job(&self, job: Job) -> Result<(), NodeError> {
+    fn start_job(&mut self, job: Job) -> Result<(), NodeError> {
         let Handles { supervisor, config, .. } = &*self.handles;
         let priority = if job.is_urgent { Priority::Proving } else { Priority::Aggregating };
         let pool =
@@ -330,17 +336,24 @@ impl Service {
             pool.spawn_broadcast(move |_| set_preemptible_until(deadline));
         }
         let (history, job_sender) = (self.history.clone(), self.job_sender.clone());
-        let waker = self.waker.clone();
+        self.cancellation = CancellationToken::default();
+        let (waker, cancellation) = (self.waker.clone(), self.cancellation.clone());
         // Dropping a pool ends its threads once its jobs have finished.
         pool.spawn(move || {
             let _guard = JOB_LOCK.lock();
             crate::memory::retain_memory();
             let (start, span, range_count) = (Instant::now(), job.span, job.ranges.len());
-            let proof = history
-                .prove_job(&job)
-                .inspect_err(|error| tracing::warn!(?span, %error, "an aggregation job failed"));
+            let proof = cancellation.run_cancellable(|| history.prove_job(&job));
             let duration = start.elapsed();
-            tracing::debug!(?span, range_count, ?duration, "finished an aggregation job");
+            match &proof {
+                Ok(_) => {
+                    tracing::debug!(?span, range_count, ?duration, "finished an aggregation job");
+                }
+                Err(_) if cancellation.is_cancelled() => {
+                    tracing::info!(?span, ?duration, "cancelled an obsolete aggregation job");
+                }
+                Err(error) => tracing::warn!(?span, %error, "an aggregation job failed"),
+            }
             // The receiver is gone only if the node has stopped.
             job_sender.send(JobResult { proof: proof.ok(), duration }).ok();
             waker.wake();

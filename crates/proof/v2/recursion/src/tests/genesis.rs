@@ -17,7 +17,9 @@ use silverbrook_types::{Amount, GenesisDescriptor};
 
 use crate::history::{HistoryStart, start_history};
 use crate::testing::TestLedger;
-use crate::{AggregationError, Checkpoint, GenesisPlan, KEY_SET, prove_genesis_unit};
+use crate::{
+    AggregationError, CancellationToken, Checkpoint, GenesisPlan, KEY_SET, prove_genesis_unit,
+};
 
 const CLASS: ChunkClass = ChunkClass::Small;
 const ACCOUNT_COUNT: u32 = 2 * CLASS.get_slot_count() as u32 + 5;
@@ -254,6 +256,20 @@ fn units_are_adjacent() {
         prove_genesis_unit(&plan, 2),
         Err(AggregationError::UnknownUnit { index: 2, unit_count: 2 })
     );
+}
+
+#[test]
+fn cancellation_ends_chunks_and_steps_only_inside_its_scope() {
+    let (plan, token) = (create_plan(&LEDGER), CancellationToken::default());
+    let slots: Vec<_> = CHUNKS.iter().map(|chunk| chunk as &dyn Slot).collect();
+    let statement = start_history(plan.get_statement(0).unwrap());
+    token.cancel();
+    let errors = token.run_cancellable(|| {
+        let chunk_error = plan.prove_chunks(0, Parameters::CIRCUIT_2).err();
+        [chunk_error, KEY_SET.prove_step(statement, &slots).err()]
+    });
+    assert_eq!(errors, [const { Some(AggregationError::Cancelled) }; 2]);
+    assert!(plan.prove_chunks(0, Parameters::CIRCUIT_2).is_ok());
 }
 
 #[test]
