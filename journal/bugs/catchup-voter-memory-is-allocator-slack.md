@@ -4,6 +4,6 @@
 
 **Cause.** The allocator keeps large pages for each thread and size class, and freed memory for 10 to 20 minutes.
 
-**Fix.** Open, and not yet tried.
+**Fix.** The allocator is built without those pages, a voter purges freed memory above a threshold, and the tables of request ids shrink again. [A validator's memory](../validator-memory.md) has the measurements.
 
-**Test.** `voter_stays_within_500_mib_under_many_small_requests`, a known failure. At 798aa2b0 its peak was 826 MiB, in one run on a busy machine.
+**Tests.** `freed_memory_stays_resident_only_while_it_is_retained_and_within_the_threshold`, and the benchmark `voter_stays_within_500_mib_under_many_small_requests`.

@@ -93,6 +93,16 @@ impl Circuit {
         }
     }
 
+    /// The working memory of any batch of a ledger with `account_count` accounts. The ratio of the
+    /// last class to the one before was measured on circuit 2 (journal/validator-memory.md).
+    pub fn estimate_max_proving_bytes(self, account_count: u32) -> usize {
+        // The whole state tree has about one row for each account. The rest is left for the operations.
+        match account_count as usize <= SizeClass::LARGEST_CHOSEN.tree_height() / 2 {
+            true => self.estimate_proving_bytes(),
+            false => self.estimate_proving_bytes() / 3 * 5,
+        }
+    }
+
     /// The CPU time that aggregating one batch takes on this processor. The first call measures it for about 10 ms, and
     /// later ones can lower the result.
     pub fn estimate_aggregation_core_ms(self) -> u64 {

@@ -93,10 +93,10 @@ impl OrderedRequests {
         for tick in ticks.take(SHARD_COUNT) {
             let shard = &mut self.finalized[tick as usize % SHARD_COUNT];
             shard.retain(|request| request.expiry_ms >= timestamp_ms);
-            // Otherwise the shard would keep the size of the largest burst.
-            if shard.len() < shard.capacity() / 4 {
-                shard.shrink_to(2 * shard.len(), |request| hash_key(&self.hash_state, request.key));
-            }
+            // Otherwise the shard would keep the size of the largest burst, and tombstones would double
+            // one that is half full. This does nothing unless fewer buckets suffice.
+            let min_capacity = shard.len() + shard.len() / 2;
+            shard.shrink_to(min_capacity, |request| hash_key(&self.hash_state, request.key));
         }
         self.evicted_at_ms = timestamp_ms.max(self.evicted_at_ms);
     }

@@ -1,4 +1,4 @@
-//! Keeps a prover's working memory mapped between proofs.
+//! Keeps a prover's working memory mapped between proofs, and purges it from a process that is too large.
 //!
 //! By default mimalloc returns freed memory to the system within a second. Faulting it in again
 //! can take several times as long as the proof itself, above all in a virtual machine. These
@@ -10,6 +10,7 @@
 use std::ffi::c_long;
 use std::hint::black_box;
 use std::ops::Range;
+use std::path::Path;
 use std::time::{Duration, Instant};
 
 use libmimalloc_sys::{mi_collect, mi_option_set, mi_option_t};
@@ -31,8 +32,58 @@ const SMALL_BLOCK_BYTES: usize = (1 << 20) - (64 << 10);
 /// What a thread maps between two checks for cancellation.
 const PREFAULT_STEP_BYTES: usize = 8 << 20;
 
+const SIZE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// Limits the page faults of a process whose memory in use exceeds its threshold.
+const MIN_PURGE_INTERVAL: Duration = Duration::from_secs(10);
+
 /// When `retain_memory` was last called, while memory is retained.
 static LAST_USE: Mutex<Option<Instant>> = Mutex::new(None);
+
+/// The resident sizes above which freed memory is purged before its delay has passed.
+#[derive(Clone, Copy)]
+pub(crate) struct PurgeThresholds {
+    pub idle_bytes: u64,
+    /// Applies while memory is retained.
+    pub retaining_bytes: u64,
+}
+
+/// Returns what a backlog or a snapshot has freed. A process below its threshold pays for no page fault.
+pub(crate) struct ExcessPurger {
+    thresholds: PurgeThresholds,
+    next_check_at: Instant,
+}
+
+impl ExcessPurger {
+    pub fn new(thresholds: PurgeThresholds) -> Self {
+        Self { thresholds, next_check_at: Instant::now() }
+    }
+
+    pub fn purge_if_due(&mut self) {
+        if Instant::now() < self.next_check_at {
+            return;
+        }
+        self.next_check_at = Instant::now() + SIZE_CHECK_INTERVAL;
+        let PurgeThresholds { idle_bytes, retaining_bytes } = self.thresholds;
+        let threshold_bytes = if LAST_USE.lock().is_some() { retaining_bytes } else { idle_bytes };
+        if read_resident_bytes().is_some_and(|byte_count| byte_count > threshold_bytes) {
+            purge_freed_memory();
+            self.next_check_at = Instant::now() + MIN_PURGE_INTERVAL;
+        }
+    }
+}
+
+/// Excludes mapped files, which the kernel can reclaim.
+pub(crate) fn read_resident_bytes() -> Option<u64> {
+    read_field(Path::new("/proc/self/status"), "RssAnon:").map(|kib| kib << 10)
+}
+
+/// Returns the number after `key` in a kernel file that has one key on each line.
+pub(crate) fn read_field(path: &Path, key: &str) -> Option<u64> {
+    std::fs::read_to_string(path).ok()?.lines().find_map(|line| {
+        let mut words = line.split_whitespace();
+        (words.next()? == key).then(|| words.next()?.parse().ok())?
+    })
+}
 
 /// Call once, after the accounts are loaded, so that they are in huge pages.
 pub(crate) fn configure_allocator() {
@@ -101,11 +152,15 @@ fn set_retention(is_retaining: bool) {
     unsafe {
         mi_option_set(PURGE_DELAY_OPTION, delay_ms);
     }
+    purge_freed_memory();
+    if let Err(error) = rustix::thread::disable_transparent_huge_pages(!is_retaining) {
+        tracing::warn!(%error, is_retaining, "prctl(PR_SET_THP_DISABLE) failed");
+    }
+}
+
+fn purge_freed_memory() {
     #[expect(unsafe_code, reason = "mi_collect is thread-safe and frees only unused memory")]
     unsafe {
         mi_collect(true);
-    }
-    if let Err(error) = rustix::thread::disable_transparent_huge_pages(!is_retaining) {
-        tracing::warn!(%error, is_retaining, "prctl(PR_SET_THP_DISABLE) failed");
     }
 }

@@ -195,7 +195,8 @@ impl Node {
         let metrics = Arc::new(Metrics::new());
         let account_count = identity.epochs.genesis().account_count;
         if let Some(limit) = MemoryLimit::read() {
-            limit.fit_duties(circuits.get_latest_circuit(), account_count, &mut config.threads);
+            let current_count = accounts.state.account_count();
+            limit.fit_duties(circuits.get_latest_circuit(), current_count, &mut config.threads);
         }
         let proof_system =
             pool.install(|| StarkProofSystem::new(circuits, metrics.clone(), account_count));

@@ -23,7 +23,8 @@ use self::warm_up::WarmUp;
 use crate::driver_handle::{DriverHandle, Input};
 use crate::finalized::FinalizedHead;
 use crate::identity::Identity;
-use crate::memory::{release_idle_memory, retain_memory};
+use crate::memory::{ExcessPurger, release_idle_memory, retain_memory};
+use crate::memory_limit::{MemoryLimit, get_purge_thresholds};
 use crate::metrics::Metrics;
 use crate::read_store::ReadStore;
 use crate::stage_timer::trace_stage;
@@ -146,6 +147,10 @@ impl Scheduler {
         returned_pools: &Receiver<Arc<ThreadPool>>,
     ) -> Result<(), NodeError> {
         let supervisor = self.handles.supervisor.clone();
+        let account_count =
+            self.handles.read_store.read().map_or(0, |current| current.state.account_count());
+        let mut purger =
+            ExcessPurger::new(get_purge_thresholds(MemoryLimit::read(), account_count));
         let mut has_more_work = false;
         loop {
             let timeout = match (has_more_work, self.tasks.is_empty()) {
@@ -180,6 +185,10 @@ impl Scheduler {
                 self.warm_up.reset();
             }
             release_idle_memory(IDLE_TIMEOUT);
+            // A purge would delay a task that is ready.
+            if !has_more_work {
+                purger.purge_if_due();
+            }
         }
     }
 
