@@ -293,3 +293,9 @@ the leader's own site had a batch after 52 ms, and the farthest after 34. So the
 - **A voter's replica thread computes more than its jobs.** Its largest symbols are BLS arithmetic and the table of ordered request ids. The jobs' largest is the decompression of Ed25519 points.
 
 So the work goes first to the client's way around a slow validator, and then to a voter's CPU time, which decides how many validators a given steal starves.
+
+## The tenth question
+
+Catching up, state sync, a client's route and a voter's memory have changed, and were measured in the simulator and on one busy machine. Do they hold when a whole site is cut off or wiped at the peak load, and after a power loss of all?
+One machine lacks the cores for that load beside 25 validators that catch up. A quarter of the bed runs these faults for 4 minutes first, while there is time for fixes. The full bed then runs five faults for 12 minutes,
+because the shares of each peer's budget shrink with the number of validators. A quarter of the large bed takes 100,000 single requests a second.
