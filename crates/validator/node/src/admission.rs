@@ -1,6 +1,7 @@
 //! Takes a submitted request to the replica: checks its signature, then whether history already
 //! decides it. It runs on its own thread, so that a flood of requests takes no time from voting.
 
+mod overload;
 mod saved_ids;
 
 use std::sync::Arc;
@@ -14,6 +15,7 @@ use silverbrook_types::limits::{MAX_CLOCK_DRIFT_MS, MAX_EXPIRY_MS};
 use silverbrook_types::{AbsenceStatement, Height, Request, RequestError, SignedRequest};
 use tokio::sync::watch;
 
+pub(crate) use self::overload::OverloadedMembers;
 pub(crate) use self::saved_ids::{StoredRequestIds, refill_request_filter};
 use self::saved_ids::{are_ids_bound, compute_search_start_ms};
 use crate::clock::get_timestamp_ms;
@@ -54,10 +56,24 @@ pub(crate) fn create_request_filter(head: FinalizedHead) -> RequestFilter {
 
 pub(crate) fn run_admission(handles: &Handles, queue: &Receiver<(SignedRequest, Reply)>) {
     let genesis_members = handles.identity.epochs.get_epoch_at(Height(0)).members.clone();
+    let overloaded = OverloadedMembers::default();
     while let Some(first) = handles.supervisor.receive(queue) {
         let group = std::iter::once(first).chain(queue.try_iter()).take(MAX_GROUP_REQUESTS);
-        let (requests, replies): (_, Vec<_>) = group.unzip();
-        let is_full = replies.len() == MAX_GROUP_REQUESTS;
+        let group: Vec<_> = group.collect();
+        let is_full = group.len() == MAX_GROUP_REQUESTS;
+        let (mut requests, mut replies) = (Vec::new(), Vec::new());
+        for (request, reply) in group {
+            match overloaded.find_retry_after_ms(reply.summary.key.member) {
+                // A request that history may decide keeps its result.
+                Some(retry_after_ms) if is_certainly_new(handles, reply.summary) => {
+                    reply.send(Admission::Refused(SubmitError::Overloaded { retry_after_ms }));
+                }
+                _ => {
+                    requests.push(request);
+                    replies.push(reply);
+                }
+            }
+        }
         let (metrics, members) = (&handles.metrics, &handles.identity.epochs.get_latest().members);
         let results = metrics
             .measure_stage("request_signatures", || SignedRequest::verify_each(requests, members));
@@ -70,7 +86,8 @@ pub(crate) fn run_admission(handles: &Handles, queue: &Receiver<(SignedRequest, 
             match result.map(|request| (request, metrics.measure_stage("request_lookup", look_up)))
             {
                 Ok((request, accepted @ (Admission::Undecided | Admission::Unsearched))) => {
-                    submissions.push(Submission { request, reply, accepted });
+                    let overloaded = overloaded.clone();
+                    submissions.push(Submission { request, reply, accepted, overloaded });
                 }
                 Ok((_, admission)) => reply.send(admission),
                 Err(error @ RequestError::Signature(member))
@@ -139,18 +156,25 @@ pub(crate) fn look_up_retired_request(
     }
 }
 
+/// Whether the request is unexpired, and the filter shows that no finalized batch has its id.
+fn is_certainly_new(handles: &Handles, summary: RequestSummary) -> bool {
+    let now_ms = get_timestamp_ms(&handles.identity.epochs);
+    let since_ms = compute_search_start_ms(&handles.identity.epochs, now_ms);
+    summary.expiry_ms >= now_ms && handles.request_filter.read().is_absent(summary.key, since_ms)
+}
+
 /// Also detects a reused id. A conflict ends at the expiry, so that the client can learn for
 /// certain whether its own contents executed.
 pub(crate) fn look_up_new_request(handles: &Handles, summary: RequestSummary) -> Admission {
+    // The caller has registered a waiter, which hears of every batch that the filter has yet to get.
+    if is_certainly_new(handles, summary) {
+        return Admission::Undecided;
+    }
     let now_ms = get_timestamp_ms(&handles.identity.epochs);
     if summary.expiry_ms < now_ms {
         return look_up_request(handles, summary);
     }
     let since_ms = compute_search_start_ms(&handles.identity.epochs, now_ms);
-    // The caller has registered a waiter, which hears of every batch that the filter has yet to get.
-    if handles.request_filter.read().is_absent(summary.key, since_ms) {
-        return Admission::Undecided;
-    }
     match handles.storage.find_request(summary.key, since_ms, |_| true) {
         Ok(RequestLookup::Absent { .. }) => Admission::Undecided,
         Ok(RequestLookup::Found { batch, request_index })

@@ -10,12 +10,15 @@ use silverbrook_types::{
 };
 use tokio::sync::oneshot;
 
+use crate::admission::OverloadedMembers;
+
 /// A request on its way to the replica.
 pub(crate) struct Submission {
     pub request: Verified<SignedRequest>,
     pub reply: Reply,
     /// The reply unless the replica refuses the request.
     pub accepted: Admission,
+    pub overloaded: OverloadedMembers,
 }
 
 pub(crate) struct Reply {
@@ -53,7 +56,11 @@ pub(crate) enum Admission {
 
 impl Submission {
     pub fn submit(self, submit: impl FnOnce(Verified<SignedRequest>) -> Result<(), SubmitError>) {
-        self.reply.send(match submit(self.request) {
+        let result = submit(self.request);
+        if let Err(SubmitError::Overloaded { retry_after_ms }) = result {
+            self.overloaded.record_refusal(self.reply.summary.key.member, retry_after_ms);
+        }
+        self.reply.send(match result {
             Ok(()) | Err(SubmitError::Invalid(RequestError::Expired { .. })) => self.accepted,
             Err(error) => Admission::Refused(error),
         });

@@ -3,7 +3,7 @@
 use std::net::TcpStream;
 
 use silverbrook_access::{AccessToken, Audience};
-use silverbrook_api::{ErrorCode, GrantQuery, MAX_QUERY_ITEMS, paths};
+use silverbrook_api::{ErrorCode, GrantQuery, MAX_QUERY_ITEMS, Problem, paths};
 use silverbrook_types::{
     AccountId, GenesisDescriptor, GrantCondition, GrantFilter, GrantKey, MemberIndex, encode,
 };
@@ -72,6 +72,29 @@ fn waiter_past_the_limit_is_refused_and_its_request_is_not_taken() {
     let height = cluster.save(0, &first).height;
     assert_eq!(cluster.get_balance(0, 0, height), Some(GENESIS_BALANCE - 5));
     cluster.save(0, &second);
+}
+
+#[test]
+fn overloaded_member_is_refused_without_a_signature_check_and_keeps_its_results() {
+    let mut cluster = Cluster::start_with(4, |config| config.replica.max_pending_operations = 1);
+    let sign_request =
+        |cluster: &Cluster| cluster.sign_request(0, 1, vec![create_transfer(0, 1, 5)]);
+    let saved = sign_request(&cluster);
+    cluster.save(0, &saved);
+    (2..4).for_each(|index| cluster.stop_node(index));
+    let is_overloaded = |request| {
+        let response = cluster.prepare_post(0, encode(&request), 0).send().unwrap();
+        serde_json::from_slice::<Problem>(&response.bytes().unwrap())
+            .is_ok_and(|problem| problem.code == ErrorCode::Overloaded)
+    };
+    wait_until("a refusal before the signature check", || {
+        let mut forged = sign_request(&cluster);
+        forged.signature = saved.signature;
+        is_overloaded(sign_request(&cluster)) && {
+            cluster.save(0, &saved);
+            is_overloaded(forged)
+        }
+    });
 }
 
 #[test]
