@@ -11,9 +11,13 @@ fn validator_that_was_ready_serves_reads_after_a_state_sync_without_a_quorum() {
     let devnet = workspace.start_devnet("--accounts 8");
     devnet.send_signal(3, Signal::STOP);
     // Otherwise it would find the missed heights in its sockets.
-    wait_until("its links have closed", || {
-        workspace.get_status()["validators"]["missing"] == json!([3])
-    });
+    for validator in 0..3 {
+        let command = format!("status --url {}", devnet.get_field(validator, "api_url"));
+        wait_until("its links have closed", || {
+            let status = serde_json::from_str::<Value>(&workspace.run_command(&command).stdout);
+            status.is_ok_and(|status| status["validators"]["missing"] == json!([3]))
+        });
+    }
     // Two seals are beyond the replica's own catch-up.
     let [_, rotation] = [0, 1].map(|member| {
         workspace
