@@ -3,12 +3,13 @@
 **Problem.** Model-made testers showed 24 defects in 0.5.0 in which an answer was wrong, or a call executed after a final refusal. With no fault at all, 10 of 144 parallel
 `transfer` commands paid and then reported that they had not. Each path inferred "not paid" from its own clock, a timeout, or what it had read so far.
 
-**Decision.** A negative answer rests on one of four kinds of evidence, which are the scopes of `UnpaidProof` in the client crate. Anything else is `unknown`, 503 or 504.
+**Decision.** A negative answer rests on one of five kinds of evidence, which are the scopes of `UnpaidProof` in the client crate. Anything else is `unknown`, 503 or 504.
 
 | Evidence | Claim | Answers that use it |
 | --- | --- | --- |
 | The lane through a `ConfirmedHeight` | Unpaid so far | A look-up's 404, a grant's or a run's 422, 410 |
 | The lane through a finalized timestamp beyond an expiry | These attempts never execute | `expired`, `request_expired`, `deadline_passed` and `refused` rows of `submit` |
+| A saved call that conflicts with an attempt, or no signature at all | This process's attempt never executes | `request_expired` and `expired` |
 | A saved refusal | This call does not execute for 10 minutes | 403 |
 | A saved missed deadline | The key never pays | 409 `deadline_passed`, and that status of `transfer`, `grant` and `open-account` |
 
@@ -47,5 +48,6 @@ One devnet of 4 validators per build, with a batch interval of 20 ms, on 4 cores
 
 ## Limits
 
-- `Resolution::Expired`, `CallEnd::Expired` and `Completion::Expired` carry no `UnpaidProof`. They speak of one attempt, and come from a finalized timestamp, a conflict in the lane, or signed statements of absence.
+- `Completion::Expired` carries no `UnpaidProof`, because a field would break every program that matches it as the manual shows. It comes only from a quorum's signed statements of absence, or operations that were never signed.
+- A 422 carries one only if the key is unused. After an expired or refused attempt it says only that this call has sent nothing.
 - Only `from_confirmation` and `from_expiry` check their evidence. That the lane was read without a gap is each caller's duty.

@@ -17,7 +17,7 @@ Each rule states from when it needs history, and any gap after that refuses.
 | References | If one payment is a row, both are compared as a file reads them | Keeping `4711.00` in files changes the identity of paid rows. Searching for each row's original text too loses that text in a file of rejected rows |
 | A gateway's ids under a saved key | Compared with the index | Adding them to the content digest makes every earlier retry a conflict |
 | A debit's class | Without a key | As a keyed payment, it would not match `transfer --key` |
-| Keys of programs as names | A repeat reads the keys of the payments that equal its first four rows | A key cache makes a host's first `submit` read every key of the member |
+| Keys of programs as names | A repeat reads the keys of the heights in which a program may have paid one of its rows | A key cache makes a host's first `submit` read every key of the member |
 
 **A wrong guess.** The first migration read the keys of stored calls again, and treated a gap in that read as harmless. A tester paid a name twice through it within minutes ([the bug](bugs/tcore-migrated-index-repays-pruned-name.md)).
 
@@ -36,16 +36,35 @@ Each rule states from when it needs history, and any gap after that refuses.
 | 3 million | 0.80 (0.60 to 1.07) | 0.76 (0.70 to 1.24) |
 
 The hits no longer cost anything; at 798aa2b0 a tester had measured 0.18 and 1.9 s on an idle machine. The time includes the payment itself. It still grew by a factor of 2.7, where the aim was 2 at 9 million payments.
-That size was not run, and the remaining growth is unexplained.
+The next section has the present figures.
 
 ## The own validator
 
-Two limits remain, and both come from storing no payment of a program. The validator's search has no proof, so an omitted payment is paid again. And once such a payment is pruned, a host cannot pay without that validator.
+Two limits came from storing no payment of a program. The validator's search has no proof, so an omitted payment was paid again. And once such a payment was pruned, a host could not pay without that validator.
 
-A prototype stored those payments while it read the verified feed, up to 16 pages in each check. Against the mock ledger, it passed the marked tests of both limits. It was dropped:
+A first prototype stored those payments whole, from up to 16 pages of the verified feed in each check. It was dropped. The index grew by about 180 bytes for each payment, a check stored only 404 of 2,000 payments before its limit,
+and stored payments no longer counted as unchecked, so nine other tests failed.
 
-- The index grew by about 180 bytes for each payment (73,728 bytes for 404). At that rate 9 million take 1.6 GB on every paying host.
-- A check stored 404 of 2,000 payments before its limit. So it helps only a member whose programs pay little between two checks, and without the limit a check reads all traffic, which [took 62 s](exact-identity.md#cost) for 4.4 million payments.
-- Stored payments no longer counted as unchecked, so commands stopped reporting a concurrent program, and a run no longer stopped before a row that one had paid. Nine other tests failed.
+**Decision.** A host reads the whole verified feed once, and stores only 6 bytes for each of a payment's two fingerprints, in sorted segments of up to 131,072 entries or one day. They prove the absence of a match.
+For a hit, the validator's search remains as a shortcut: a match that it names can only refuse or hold a row. If it names none, the check reads that segment's heights from the feed.
 
-A proof of completeness needs an index that the header commits to, which changes the rules. Keeping each member's own log on several validators would end the second limit, and let a host compare answers for the first. Neither was built.
+| Option, compared by estimate | Why not |
+| --- | --- |
+| The existing B-tree of fingerprints | About 25 bytes for each entry, and every large update rewrites all of its pages |
+| 4 bytes for each entry | About 12 false hits in a check of 1,000 rows after 9 million payments, each a read of a segment |
+| A limit on the pages of one check | The validator would stay trusted for exactly the members with the most payments |
+| An index that the header commits to | It changes the rules, and does not help after pruning |
+
+**Cost.** A host's first check reads all of the member's feed, and each later one what is new, including the member's own runs a second time.
+Files of 1,000 new rows with strict ids, on 4 validators and the same 4 cores as other tests, with a load of 105 to 127 on 32 cores. This design is a development build, and the earlier one a release build.
+
+| Earlier payments of programs | `POST /v1/runs`, median of 7, s | First `submit --dry-run` of a host, s (CPU) | The same before, s | Its next two, s | The same before, s | Index, MB | Before, MB |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 100,000 | 0.41 (0.28 to 0.63) | 0.59 (0.36) | 0.30 | 0.07, 0.09 | 0.11, 0.17 | 3.3 | 2.1 |
+| 1 million | 0.32 (0.28 to 0.43) | 6.0 (2.3) | 0.53 | 0.10, 0.10 | 0.19, 0.16 | 15.5 | 4.0 |
+| 3 million | 0.65 (0.39 to 0.88) | 17 (7.6) | 0.88 | 0.15, 0.16 | 0.34, 0.38 | 40 | 5.7 |
+| 9 million | 0.57 (0.50 to 0.85) | 47 (19) | 0.77 | 0.28, 0.23 | 0.30, 0.24 | 83 | 7.4 |
+
+So a gateway's file takes 1.4 times as long after 9 million payments as after 100,000, in one series. That includes the payment. The check alone, as a dry run shows it, takes three times as long, because it scans every segment: about 20 ms for each million.
+
+**What remains.** An index from format 3 or 4 trusts the validator for the keyed payments without a reference from before its upgrade, which only an amount matches, for 65 days. A host that pruning has overtaken still needs its validator.

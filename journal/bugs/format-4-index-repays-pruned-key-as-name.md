@@ -4,6 +4,6 @@
 
 **Cause.** Those formats stored no keyed transfer without a reference. A gap in the keys refuses a name only if a row equals a stored transfer in that gap.
 
-**Open.** Refusing every name [would stop all named runs](tcore-migrated-index-repays-pruned-name.md) of such a host.
+**Fix.** If a row of a new repeat has no reference, the heights that those formats stored count as [possible payments of it](repeat-repays-later-row-under-program-key.md). So their keys are read, and a gap in them refuses the name. Other named runs of such a host go on.
 
-**Test:** the marked `migration::run_is_refused_under_the_key_of_a_pruned_transfer_that_format_4_did_not_store`.
+**Test:** `migration::run_is_refused_under_the_key_of_a_pruned_transfer_that_format_4_did_not_store`.

@@ -4,6 +4,6 @@
 
 **Cause.** `/v1/heights` needs the pruned certificates.
 
-**Fix.** The client then finds the bound in the feed's hash chain, whose links have timestamps. A time before the first link of a ledger that 0.1.0 launched still gets 410, because the chain omits those heights.
+**Fix.** The client then finds the bound in the feed's hash chain, whose links have timestamps. The chain omits the heights of 0.1.0, so among those it makes a binary search in the unproved feed.
 
-**Test:** `pruned_feed_is_read_by_time_and_a_filter_hides_no_pruned_match`.
+**Tests:** `pruned_feed_is_read_by_time_and_a_filter_hides_no_pruned_match` and `own_feed_is_read_from_and_to_a_pruned_time_of_release_1`.

@@ -1,6 +1,7 @@
 //! Finds the rows of a file that match the member's payments, in a payment index like that of `submit`.
 //!
-//! The first search creates the index. From then on it follows the member's checked payments.
+//! The first search creates the index. From then on it follows the member's checked payments, and after the first
+//! check of a file also those of programs.
 
 use std::convert::Infallible;
 use std::path::PathBuf;
@@ -176,7 +177,7 @@ impl Worker {
             if searches.is_empty() && !self.access.directory.exists() {
                 continue;
             }
-            let index = self.update_index().await;
+            let index = self.update_index(searches.is_empty()).await;
             if let Err(problem) = &index {
                 tracing::warn!("cannot update {}: {problem}", self.access.directory.display());
             }
@@ -212,9 +213,12 @@ impl Worker {
         check_keyed_file(&self.access.ledger, index, (file, &key), &is_visible, waivers, turn).await
     }
 
-    async fn update_index(&self) -> Result<Index, Problem> {
+    async fn update_index(&self, is_idle: bool) -> Result<Index, Problem> {
         let index = self.access.open_index()?;
         index.synchronize_payments(&self.access.ledger).await.map_err(describe_failure)?;
+        if is_idle {
+            index.follow_programs(&self.access.ledger).await.map_err(describe_failure)?;
+        }
         Ok(index)
     }
 }

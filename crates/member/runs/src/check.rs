@@ -6,7 +6,7 @@
 //!
 //! | Rule | Needs | Waived by |
 //! | --- | --- | --- |
-//! | A name or key is not that of another way to pay | Checked payments since it can exist | Nothing |
+//! | A name or key is not that of another way to pay | Checked payments since it can exist; for a repeat, the keys of the programs that have paid a row | Nothing |
 //! | 1: the id | All checked payments | Nothing |
 //! | 2: the payee and reference | All payments, through a confirmed height | `is_repeat` |
 //! | 3: the payee and amount | For a command, the checked payments of 65 days; for a file, as rule 2 | `is_repeat` |
@@ -16,6 +16,7 @@
 
 use std::cell::LazyCell;
 use std::collections::HashSet;
+use std::ops::ControlFlow;
 use std::time::Duration;
 
 use itertools::Itertools;
@@ -25,20 +26,18 @@ use silverbrook_types::{Height, Lane, Timeline, Transfer};
 use crate::call::{has_reference, parse_generated_key};
 use crate::error::Result;
 use crate::fingerprint::Fingerprint;
-use crate::index::IndexVersion;
+use crate::index::{IndexVersion, Progress};
 use crate::matching::{Class, Match, Matcher, compute_amount_start_ms};
 use crate::name::{compute_name_key, list_run_names, list_spellings};
 use crate::payment::Payment;
 use crate::programs::ProgramPayments;
-use crate::record::SavedTransfer;
+use crate::record::{SavedTransfer, Source};
 use crate::{
     Index, Ledger, LedgerTime, PaymentFile, PaymentRow, RunName, RunSummary, SavedCall, Turn,
 };
 
 /// A UUIDv7 may be this much later than its first use, because its host's clock was ahead.
 const MAX_KEY_LEAD_MS: u64 = 86_400_000;
-/// Bounds the heights whose keys [`find_program_call`] reads.
-const MAX_SAMPLED_ROWS: usize = 4;
 
 /// What the user asserts about the payments.
 #[derive(Clone, Copy, Debug, Default)]
@@ -89,6 +88,8 @@ pub(crate) struct PaymentCheck<'a> {
     pub is_confirmed: bool,
     /// Leaves out the payments of programs, and so needs no quorum, until a row turns out to be unpaid.
     pub expects_paid_rows: bool,
+    /// The gap of [`find_program_call`].
+    pub program_key_gap: Option<LedgerTime>,
 }
 
 impl<'a> PaymentCheck<'a> {
@@ -107,6 +108,7 @@ impl<'a> PaymentCheck<'a> {
             programs: ProgramPayments::new(file, is_visible),
             is_confirmed: false,
             expects_paid_rows: false,
+            program_key_gap: None,
         }
     }
 
@@ -306,6 +308,7 @@ impl<'a> PaymentCheck<'a> {
             (index.find_uncovered_gap()?, runs_start_ms),
             (index.find_gap()?, rules_start_ms.min(calls_start_ms)),
             (self.programs.gap, 0),
+            (self.program_key_gap, calls_start_ms),
             (self.find_name_gap(index, payments, calls_start_ms)?, calls_start_ms),
         ];
         let needed_gaps = gaps.into_iter().filter_map(|(gap, start_ms)| {
@@ -349,50 +352,79 @@ fn compute_key_start_ms(index: &Index, key: &IdempotencyKey, time: LedgerTime) -
     if time_ms <= index.convert_timestamp_ms(time.timestamp_ms) { time_ms } else { 0 }
 }
 
-/// The call of a program that has `name` as its key. No index has those keys, so this reads the keys of the newest
-/// payments through `end` that equal one of the first rows of `file`. Only a repeat needs it: rules 2 and 3
-/// refuse such a row otherwise.
+/// What the lane `keys` shows about the programs that have paid under the name of a run.
+pub(crate) enum ProgramCall {
+    Found(SavedCall),
+    /// With the end of the pruned history that may have one.
+    NotFound(Option<LedgerTime>),
+}
+
+/// The call of a program that has `name` as its key. No index has those keys, so this reads those of all heights
+/// through `end` in which a program may have paid a row of `file`. Only a repeat needs it: rules 2 and 3 refuse such
+/// a row otherwise.
 pub(crate) async fn find_program_call(
     ledger: &impl Ledger,
     index: &Index,
     file: &PaymentFile,
     name: &RunName,
     end: Height,
-) -> Result<Option<NameUse>> {
-    let rows = file.rows.iter().take(MAX_SAMPLED_ROWS).map(|row| {
-        let transfer = Transfer { linked: false, ..row.transfer };
-        PaymentRow { transfer, id: None, ..row.clone() }
-    });
-    let sample = PaymentFile::new(rows.collect(), None).expect("no row is linked or has an id");
-    let mut programs = ProgramPayments::new(&sample, &|_| true);
-    programs.read_new_payments(ledger, index, end).await?;
-    let payments = sample.rows.iter().flat_map(|row| {
-        let fingerprint = Fingerprint::from_reference(&row.transfer, &row.reference)
-            .unwrap_or_else(|| Fingerprint::from_amount(&row.transfer));
-        let payments = programs.found.0.get(&(fingerprint, Class::Keyed)).into_iter().flatten();
-        payments.filter(|saved| saved.transfer.amount == row.transfer.amount)
-    });
+) -> Result<ProgramCall> {
     let keys = name.to_key().into_iter().flat_map(|key| list_spellings(&key));
     let name_keys = keys.map(|key| compute_name_key(key.compute_digest())).collect_vec();
-    let mut read_height = Height(0);
-    for height in payments.map(|saved| saved.time.height).sorted() {
-        if height <= read_height {
-            continue;
-        }
-        let page = ledger.read_lane(Lane::Keys, height.previous(), Duration::ZERO).await?;
-        for link in &page.links {
-            for request in &link.entries {
-                let mut calls = request.calls.iter();
-                if let Some(call) = calls.find(|call| {
-                    call.outcomes.iter().any(|outcome| outcome.is_payment())
-                        && name_keys.contains(&compute_name_key(call.key))
-                }) {
-                    let saved = SavedCall::new(link.into(), request.id, call.clone());
-                    return Ok(Some(NameUse::Call(saved)));
+    let (mut read_height, mut gap) = (Height(0), None);
+    for (after, last) in list_keyed_heights(ledger, index, file, end).await? {
+        read_height = read_height.max(after);
+        while read_height < last {
+            let page = ledger.read_lane(Lane::Keys, read_height, Duration::ZERO).await?;
+            for link in &page.links {
+                for request in &link.entries {
+                    let mut calls = request.calls.iter();
+                    if let Some(call) = calls.find(|call| {
+                        call.outcomes.iter().any(|outcome| outcome.is_payment())
+                            && name_keys.contains(&compute_name_key(call.key))
+                    }) {
+                        let saved = SavedCall::new(link.into(), request.id, call.clone());
+                        return Ok(ProgramCall::Found(saved));
+                    }
                 }
             }
+            (gap, read_height) = (page.gap.or(gap), page.end.height);
         }
-        read_height = page.end.height;
     }
-    Ok(None)
+    Ok(ProgramCall::NotFound(gap))
+}
+
+/// The heights through `end` in which a program with a key may have paid a row of `file`, as ascending ranges that
+/// exclude their start.
+async fn list_keyed_heights(
+    ledger: &impl Ledger,
+    index: &Index,
+    file: &PaymentFile,
+    end: Height,
+) -> Result<Vec<(Height, Height)>> {
+    index.advance_program_height(ledger, end).await?;
+    let by_reference =
+        |row: &PaymentRow| Fingerprint::from_reference(&row.transfer, &row.reference);
+    let (hits, program_height) = index.find_program_hits(Height(0), || {
+        let get_fingerprint =
+            |row| by_reference(row).unwrap_or_else(|| Fingerprint::from_amount(&row.transfer));
+        file.rows.iter().map(|row| (get_fingerprint(row), Class::Keyed)).collect()
+    })?;
+    let mut ranges = Vec::new();
+    // Formats 3 and 4 stored a keyed payment only if it had a reference.
+    let Progress { migrated_height, keyless_height, .. } = index.read_progress()?;
+    for row in file.rows.iter().filter(|_| migrated_height > Height(0)) {
+        let Some(fingerprint) = by_reference(row) else {
+            ranges.push((Height(0), migrated_height));
+            continue;
+        };
+        index.visit_transfers(fingerprint, Class::Keyed, |saved| {
+            let height = saved.time.height;
+            ranges.extend((saved.source == Source::Program).then(|| (height.previous(), height)));
+            ControlFlow::Continue(())
+        })?;
+    }
+    ranges.extend(hits.iter().map(|hit| (hit.after, hit.last.height)));
+    ranges.push((program_height.max(keyless_height), end));
+    Ok(ranges.into_iter().sorted_unstable().dedup().collect())
 }

@@ -192,7 +192,7 @@ pub trait Ledger {
         limit: Option<usize>,
     ) -> Result<Page<FeedTransfer>, ClientError>;
 
-    /// Asks the member's own validator, which is trusted for this.
+    /// Asks the member's own validator. Its answer has no proof.
     async fn find_payments(&self, search: &PaymentSearch) -> Result<PaymentMatches, ClientError>;
 
     async fn read_accounts(&self, ids: &[AccountId]) -> Result<AccountRead, ClientError>;

@@ -1,9 +1,9 @@
-//! The payments that programs have made without a check, as through `/v1/transfers` or a debit under a grant. There may be any
-//! number of them, so no host stores them. A check asks the member's validator for those that may match
-//! its file, or else reads the verified feed.
+//! The payments that programs have made without a check, as through `/v1/transfers` or a debit under a grant. There
+//! may be any number of them, so the index has only their fingerprints. For those that a file shares, a check asks the
+//! member's validator, and reads the verified feed unless that answer has a match for each.
 
 use std::cell::OnceCell;
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -11,13 +11,13 @@ use itertools::Itertools;
 use silverbrook_api::{
     MAX_MATCHES_PER_QUERY, MAX_PAYMENT_QUERIES, PaymentQuery, PaymentSearch, normalize_reference,
 };
-use silverbrook_types::{Height, Lane, Reference, RequestId, Transfer};
+use silverbrook_types::{FeedTransfer, Height, Lane, LaneLink, Reference, RequestId, Transfer};
 
 use crate::error::Result;
 use crate::fingerprint::Fingerprint;
-use crate::index::Progress;
+use crate::index::{ProgramHits, ProgramQuery, Progress};
 use crate::matching::{Class, Rule, TransferSet, compute_amount_start_ms, iterate_queries};
-use crate::record::{SavedTransfer, Source};
+use crate::record::{SavedTransfer, Source, compute_position};
 use crate::{Index, Ledger, LedgerTime, PaymentFile, PaymentRow};
 
 /// Of the payments with one fingerprint and class, the newest are kept.
@@ -38,9 +38,10 @@ pub(crate) struct ProgramPayments<'a> {
     pub amount_start_ms: u64,
 }
 
-/// The page of the lane `keys` that was read last.
+/// Selects the unchecked payments of feed links, which it gets in ledger order.
 #[derive(Default)]
-struct KeyedRequests {
+pub(crate) struct UncheckedReader {
+    /// Those of the page of the lane `keys` that was read last.
     requests: BTreeSet<(Height, RequestId)>,
     end: Height,
 }
@@ -81,7 +82,11 @@ impl<'a> ProgramPayments<'a> {
     }
 
     fn is_searched(&self, fingerprint: Fingerprint, class: Class) -> bool {
-        let fingerprints = self.fingerprints.get_or_init(|| {
+        self.get_fingerprints().get(&fingerprint).is_some_and(|flags| flags[class as usize])
+    }
+
+    fn get_fingerprints(&self) -> &HashMap<Fingerprint, [bool; Class::ALL.len()]> {
+        self.fingerprints.get_or_init(|| {
             let mut fingerprints = HashMap::<_, [bool; Class::ALL.len()]>::new();
             for (query, _) in
                 self.file.payments.iter().flat_map(|it| iterate_queries(self.file, it))
@@ -92,8 +97,7 @@ impl<'a> ProgramPayments<'a> {
                 }
             }
             fingerprints
-        });
-        fingerprints.get(&fingerprint).is_some_and(|flags| flags[class as usize])
+        })
     }
 
     /// Reads the heights through `end`, which `index` has. Returns whether it found a new match or a gap.
@@ -103,23 +107,80 @@ impl<'a> ProgramPayments<'a> {
         index: &Index,
         end: Height,
     ) -> Result<bool> {
-        // Otherwise an earlier call has stopped below an unchecked payment or a gap.
-        if index.read_progress()?.program_height >= self.height {
+        let Progress { program_height, migrated_height, .. } = index.read_progress()?;
+        // Otherwise an earlier call has stopped at a gap.
+        if program_height >= self.height {
             index.advance_program_height(ledger, end).await?;
         }
-        let Progress { program_height, migrated_height, .. } = index.read_progress()?;
         let mut has_changed = false;
         // Only an amount finds the payments that a migrated index lacks.
         if self.height < migrated_height && self.is_compared_by_amount() {
-            has_changed = self.search_heights(ledger, index, self.height, migrated_height).await?;
+            let heights = (self.height, migrated_height);
+            has_changed = match self.search_validator(ledger, index, heights).await? {
+                Some(has_changed) => has_changed,
+                None => self.search_feed(ledger, index, heights, &|_| true).await?,
+            };
             let start_ms = compute_amount_start_ms(&ledger.get_clock(), ledger.get_time_ms());
             self.gap.take_if(|gap| gap.timestamp_ms < start_ms);
             self.height = migrated_height;
         }
+        let (hits, program_height) = index.find_program_hits(self.height, || {
+            let fingerprints = self.get_fingerprints().keys().copied();
+            let queries = fingerprints.cartesian_product([Class::Keyed, Class::Keyless]);
+            queries.filter(|&(fingerprint, class)| self.is_searched(fingerprint, class)).collect()
+        })?;
+        has_changed |= self.search_hits(ledger, index, hits, end).await?;
         let after = self.height.max(program_height);
-        if after < end {
-            has_changed |= self.search_heights(ledger, index, after, end).await?;
-            self.height = end;
+        has_changed |= self.search_feed(ledger, index, (after, end), &|_| true).await?;
+        self.height = self.height.max(end);
+        Ok(has_changed)
+    }
+
+    /// Finds the newest payment through `end` for each query of `hits`. Returns whether it found a match or a gap.
+    async fn search_hits(
+        &mut self,
+        ledger: &impl Ledger,
+        index: &Index,
+        mut hits: Vec<ProgramHits>,
+        end: Height,
+    ) -> Result<bool> {
+        if hits.is_empty() {
+            return Ok(false);
+        }
+        let rows = self.file.rows.iter();
+        let amounts: HashSet<_> = rows.map(|row| Fingerprint::from_amount(&row.transfer)).collect();
+        let amount_start_ms = self.amount_start_ms;
+        let is_recent = |(fingerprint, _): &ProgramQuery, time: LedgerTime| {
+            time.timestamp_ms >= amount_start_ms || !amounts.contains(fingerprint)
+        };
+        hits.retain_mut(|ProgramHits { after, last, queries }| {
+            queries.retain(|query| is_recent(query, *last));
+            !queries.is_empty() && *after < end
+        });
+        let Some(first) = hits.first() else { return Ok(false) };
+        let earlier = self.found.0.clone();
+        let answer = self.search_validator(ledger, index, (first.after, end)).await?;
+        let mut has_changed = answer == Some(true);
+
+        // A payment that the validator names has the effect of any that it omits, unless a plan may disregard it.
+        let checked_height = self.file.get_origin_heights().map_or(Height(0), |heights| heights.1);
+        let mut unanswered = HashSet::new();
+        for ProgramHits { after, queries, .. } in &hits {
+            unanswered.extend(queries.iter().copied().filter(|query| {
+                let newest = self.found.0.get(query).and_then(|payments| payments.last());
+                newest.is_none_or(|saved| {
+                    saved.time.height <= checked_height.max(*after) || !is_recent(query, saved.time)
+                })
+            }));
+        }
+        for query in &unanswered {
+            self.found.0.remove(query);
+            self.found.0.extend(earlier.get(query).map(|payments| (*query, payments.clone())));
+        }
+        let is_unanswered = |query: &ProgramQuery| unanswered.contains(query);
+        for hit in hits.iter().filter(|hit| hit.queries.iter().any(is_unanswered)) {
+            let heights = (hit.after, hit.last.height.min(end));
+            has_changed |= self.search_feed(ledger, index, heights, &is_unanswered).await?;
         }
         Ok(has_changed)
     }
@@ -129,28 +190,6 @@ impl<'a> ProgramPayments<'a> {
         let mut classes = (self.file.payments.iter())
             .flat_map(|it| it.rows.clone().map(|row_index| self.file.get_class(it, row_index)));
         classes.any(|class| class.is_compared(Class::Keyed, Rule::Amount))
-    }
-
-    /// Returns whether it found a payment or a gap.
-    async fn search_heights(
-        &mut self,
-        ledger: &impl Ledger,
-        index: &Index,
-        after: Height,
-        end: Height,
-    ) -> Result<bool> {
-        // For a large file, a few new heights take fewer calls than its queries.
-        let is_feed_shorter = end.0 - after.0 < (self.file.rows.len() / MAX_PAYMENT_QUERIES) as u64;
-        let found = match is_feed_shorter {
-            true => None,
-            false => self.search_validator(ledger, index, after, end).await?,
-        };
-        match found {
-            Some(found) => {
-                Ok(found.into_iter().filter(|it| self.insert_payment(it.clone())).count() > 0)
-            }
-            None => self.search_feed(ledger, index, after, end).await,
-        }
     }
 
     /// Asks only for the classes of payments that a row is compared with, since the validator reads every hit.
@@ -179,14 +218,17 @@ impl<'a> ProgramPayments<'a> {
         queries.unique().collect()
     }
 
-    /// `None` if the member's validator gives no complete answer.
+    /// Returns whether it found a payment above `after`. `None` if the member's validator gives no complete answer.
     async fn search_validator(
-        &self,
+        &mut self,
         ledger: &impl Ledger,
         index: &Index,
-        after: Height,
-        end: Height,
-    ) -> Result<Option<Vec<SavedTransfer>>> {
+        (after, end): (Height, Height),
+    ) -> Result<Option<bool>> {
+        // For a large file, a few new heights take fewer calls than its queries.
+        if end.0 - after.0 < (self.file.rows.len() / MAX_PAYMENT_QUERIES) as u64 {
+            return Ok(None);
+        }
         let queries = self.list_queries();
         let answer = ledger.find_payments(&PaymentSearch { after, min_height: end, queries }).await;
         let Some(answer) = answer.ok().filter(|it| it.gap.is_none_or(|gap| gap.0 <= after)) else {
@@ -215,44 +257,27 @@ impl<'a> ProgramPayments<'a> {
         let is_truncated = counts.into_iter().any(|((fingerprint, class), (count, has_kept))| {
             count >= MAX_MATCHES_PER_QUERY && !has_kept && self.is_searched(fingerprint, class)
         });
-        Ok((!is_truncated).then_some(found))
+        let insert_all =
+            || found.into_iter().filter(|it| self.insert_payment(it, &|_| true)).count() > 0;
+        Ok((!is_truncated).then(insert_all))
     }
 
-    /// Returns whether it found a payment or a gap.
+    /// Returns whether it found a gap, or a payment with a query that `is_selected` accepts.
     async fn search_feed(
         &mut self,
         ledger: &impl Ledger,
         index: &Index,
-        mut after: Height,
-        end: Height,
+        (mut after, end): (Height, Height),
+        is_selected: &dyn Fn(&ProgramQuery) -> bool,
     ) -> Result<bool> {
-        let (mut keyed, mut has_changed) = (KeyedRequests::default(), false);
+        let (mut reader, mut has_changed) = (UncheckedReader::default(), false);
         while after < end {
             let page = ledger.read_feed(after, None).await?;
             has_changed |= page.gap.is_some();
             (self.gap, after) = (page.gap.or(self.gap), page.end.height.min(end));
             for link in page.links.into_iter().filter(|link| link.height <= end) {
-                let (time, mut run_request) = (LedgerTime::from(&link), None);
-                for entry in link.entries {
-                    let (id, is_own) = (entry.request.id, entry.request.member == ledger.member());
-                    let is_debit = !is_own && entry.get_payer() == Some(ledger.member());
-                    // Whatever matches it with a key does so without one.
-                    let saved = SavedTransfer::new(time, entry, Source::KeylessProgram);
-                    if is_debit {
-                        has_changed |=
-                            self.insert_payment(SavedTransfer { source: Source::Debit, ..saved });
-                        continue;
-                    } else if !is_own || run_request == Some(id) || !self.may_match(&saved) {
-                        continue;
-                    } else if let Some(indexed) = index.find_transfer(saved.get_position())? {
-                        run_request = indexed.get_run().and(Some(id));
-                        continue;
-                    }
-                    let source = match keyed.has_request(ledger, time.height, id).await? {
-                        true => Source::Program,
-                        false => Source::KeylessProgram,
-                    };
-                    has_changed |= self.insert_payment(SavedTransfer { source, ..saved });
+                for saved in reader.list_payments(ledger, index, link).await? {
+                    has_changed |= self.insert_payment(&saved, is_selected);
                 }
             }
         }
@@ -261,14 +286,18 @@ impl<'a> ProgramPayments<'a> {
 
     /// Returns whether `saved` may match a row that no earlier payment does. Otherwise a program that repeats one
     /// amount would make a run plan again for as long as it pays.
-    fn insert_payment(&mut self, saved: SavedTransfer) -> bool {
-        if !self.is_comparable(&saved) {
+    fn insert_payment(
+        &mut self,
+        saved: &SavedTransfer,
+        is_selected: &dyn Fn(&ProgramQuery) -> bool,
+    ) -> bool {
+        if !self.is_comparable(saved) {
             return false;
         }
         let checked_height = self.file.get_origin_heights().map(|heights| heights.1);
-        let (class, saved, mut is_new_match) = (saved.get_class(), Rc::new(saved), false);
+        let (class, mut is_new_match) = (saved.get_class(), false);
         for fingerprint in saved.list_fingerprints() {
-            if self.is_searched(fingerprint, class) {
+            if self.is_searched(fingerprint, class) && is_selected(&(fingerprint, class)) {
                 let list = self.found.0.entry((fingerprint, class)).or_default();
                 // A plan disregards the older ones.
                 is_new_match |= list.last().is_none_or(|last| {
@@ -276,14 +305,41 @@ impl<'a> ProgramPayments<'a> {
                         || last.time.timestamp_ms < self.amount_start_ms
                 });
                 list.drain(..list.len().saturating_sub(MAX_KEPT_PAYMENTS - 1));
-                list.push(saved.clone());
+                list.push(Rc::new(saved.clone()));
             }
         }
         is_new_match
     }
 }
 
-impl KeyedRequests {
+impl UncheckedReader {
+    /// The payments by or from the member in `link` that `index` lacks.
+    pub async fn list_payments(
+        &mut self,
+        ledger: &impl Ledger,
+        index: &Index,
+        link: LaneLink<FeedTransfer>,
+    ) -> Result<Vec<SavedTransfer>> {
+        let (time, member) = (LedgerTime::from(&link), ledger.member());
+        let (stored, mut payments) = (index.list_positions(time.height)?, Vec::new());
+        for entry in link.entries.into_iter().filter(|entry| entry.outcome.is_payment()) {
+            let source = if stored.contains(&compute_position(time.height, entry.index)) {
+                continue;
+            } else if entry.request.member == member {
+                match self.has_request(ledger, time.height, entry.request.id).await? {
+                    true => Source::Program,
+                    false => Source::KeylessProgram,
+                }
+            } else if entry.get_payer() == Some(member) {
+                Source::Debit
+            } else {
+                continue;
+            };
+            payments.push(SavedTransfer::new(time, entry, source));
+        }
+        Ok(payments)
+    }
+
     /// `height` is finalized, and never decreases between two calls.
     async fn has_request(
         &mut self,

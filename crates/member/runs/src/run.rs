@@ -16,7 +16,7 @@ use silverbrook_types::{
 };
 use tokio::time::Instant;
 
-use crate::check::{PaymentCheck, find_program_call};
+use crate::check::{NameUse, PaymentCheck, ProgramCall, find_program_call};
 use crate::error::Result;
 use crate::guard::list_run_guards;
 use crate::ledger::{advance_ledger_time, prove_missed_deadline, select_expiry_ms};
@@ -185,12 +185,13 @@ pub async fn pay_run(
         let read_run = || index.read_run(index.resolve_name(&result.name)?.id);
         let (time, run) = index.read_latest(ledger, read_run).await?;
         let paid_count = run.summary.row_count;
-        if is_repeat
-            && paid_count == 0
-            && let Some(name_use) =
-                find_program_call(ledger, index, file, &result.name, time.height).await?
-        {
-            return Err(Doubt::from_name_use(index, &name_use).into());
+        if is_repeat && paid_count == 0 {
+            match find_program_call(ledger, index, file, &result.name, time.height).await? {
+                ProgramCall::Found(saved) => {
+                    return Err(Doubt::from_name_use(index, &NameUse::Call(saved)).into());
+                }
+                ProgramCall::NotFound(gap) => check.program_key_gap = gap,
+            }
         }
         check.expects_paid_rows = paid_count >= file.rows.len() as u64;
     }

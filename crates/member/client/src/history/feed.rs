@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures_util::{StreamExt, stream};
 use silverbrook_api::{
     Certified, Cursor, DEFAULT_PAGE_ENTRIES, ErrorCode, FeedEntry, FeedPage, FeedQuery, LaneQuery,
-    MAX_LANE_PAGE_BYTES, PageCursor, paths,
+    MAX_LANE_PAGE_BYTES, PageCursor, Problem, paths,
 };
 use silverbrook_hedging::MIN_HEDGE_DELAY;
 use silverbrook_types::limits::MAX_PAGE_ENTRIES;
@@ -208,7 +208,7 @@ impl HistoryReader {
         Ok(FeedPage { height, is_caught_up: page.next_cursor.position.height > height, ..page })
     }
 
-    /// The height of the last entry of the feed that was ordered by `time_ms`, or 0. `None` if no
+    /// A height that divides the feed into the entries that were ordered by `time_ms` and the others. `None` if no
     /// validator proves it.
     pub(super) async fn find_feed_height(
         &self,
@@ -219,12 +219,46 @@ impl HistoryReader {
         let (after, min_height) = (Height(0), self.client.get_verified_height());
         let query = LaneQuery { after, since_ms, min_height, limit: Some(1), wait_ms: Some(0) };
         let read = self.read_transfer_page(member, query).await?;
-        Ok(read.and_then(|(page, header)| {
-            // The chain has no timestamps for the heights that precede it.
-            let is_covered =
-                page.start.height > Height(0) || header.lanes?.first_height <= Height(1);
-            (is_covered && header.timestamp_ms >= since_ms).then_some(page.start.height)
-        }))
+        let Some((page, header)) = read.filter(|(_, header)| header.timestamp_ms >= since_ms)
+        else {
+            return Ok(None);
+        };
+        if page.start.height > Height(0) {
+            return Ok(Some(page.start.height));
+        }
+        let last = header.lanes.map_or(header.height, |lanes| lanes.first_height.previous());
+        self.search_unchained_heights(member, since_ms, last).await.map(Some)
+    }
+
+    /// The height of the last entry before the timestamp `since_ms`, or 0, by binary search. The heights through
+    /// `last` precede the chains, so their entries have no proof.
+    async fn search_unchained_heights(
+        &self,
+        member: MemberIndex,
+        since_ms: u64,
+        mut last: Height,
+    ) -> Result<Height, ClientError> {
+        let (mut found, timeline) = (Height(0), self.client.epochs().get_timeline());
+        while found < last {
+            let middle = Height(found.0.midpoint(last.0)).next();
+            let (mut cursor, mut next_entry) = (PageCursor::from_height(middle, timeline), None);
+            while next_entry.is_none() && cursor.position.height <= last {
+                let (to_height, limit) = (Some(last), Some(1));
+                let query =
+                    FeedQuery { cursor: Some(cursor), to_height, limit, ..FeedQuery::default() };
+                let mut page = self.read_unproved_feed(member, &query, None).await?;
+                if page.next_cursor.position <= cursor.position {
+                    let cause = format!("the feed does not advance from height {middle}");
+                    return Err(ClientError::Refused(Problem::new(ErrorCode::Internal, cause)));
+                }
+                (cursor, next_entry) = (page.next_cursor, page.entries.pop());
+            }
+            match next_entry.filter(|entry| entry.record.timestamp_ms < since_ms) {
+                Some(entry) => found = entry.record.height.clamp(middle, last),
+                None => last = middle.previous(),
+            }
+        }
+        Ok(found)
     }
 
     /// Returns `None` if no validator supplies the page, because history that its proof needs is pruned.

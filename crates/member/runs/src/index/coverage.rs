@@ -1,75 +1,228 @@
-//! Records the height through which the member has made no payment that the index lacks. A check needs no
-//! validator for those heights, so it still succeeds after they are pruned and the own log is lost.
+//! Stores the fingerprints of the member's unchecked payments, from the verified feed. They show which heights may
+//! hold a match, so a check trusts no validator for the absence of one, and needs none to see it.
+//!
+//! A payment takes up to 12 bytes. They are appended in sorted segments, because a B-tree of millions of random keys
+//! is rewritten whole by every large update.
 
+use std::cell::LazyCell;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use itertools::Itertools;
 use silverbrook_client::EpochId;
-use silverbrook_types::{FeedTransfer, Height, LaneLink, MemberIndex};
+use silverbrook_types::Height;
 
-use super::Index;
-use crate::Ledger;
+use super::integrity::encode_value;
+use super::{Index, IndexVersion, Progress};
 use crate::error::Result;
-use crate::record::compute_position;
+use crate::fingerprint::Fingerprint;
+use crate::matching::Class;
+use crate::programs::UncheckedReader;
+use crate::{Ledger, LedgerTime, RunError};
 
-const PAGE_ENTRY_LIMIT: usize = 1024;
-/// Bounds the cost of one call. The next call continues from the stored height.
-const MAX_PAGE_COUNT: usize = 16;
+/// A false hit, which costs the reading of one segment's heights, occurs in 1 of 2,600 checks of 1,000 rows with 9
+/// million payments.
+const ENTRY_BYTES: usize = 6;
+/// A segment ends with the height in which it reaches one of these. They bound what a hit makes a check read.
+const MAX_SEGMENT_ENTRIES: usize = 1 << 17;
+const MAX_SEGMENT_SPAN_MS: u64 = 86_400_000;
+/// Bounds what an interrupted call has read in vain.
+const MAX_BUFFERED_PAGES: usize = 64;
+
+/// The start of a fingerprint, whose last bit says whether the payment has a key.
+type Entry = [u8; ENTRY_BYTES];
+
+/// A fingerprint, and the class of an unchecked payment.
+pub(crate) type ProgramQuery = (Fingerprint, Class);
+
+/// The heights above `after` and through `last` may have payments with `queries`.
+pub(crate) struct ProgramHits {
+    pub after: Height,
+    pub last: LedgerTime,
+    pub queries: Vec<ProgramQuery>,
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+struct Segment {
+    /// Of its first and last payment.
+    first: LedgerTime,
+    last: LedgerTime,
+    /// Its entries, which are sorted and distinct once it is stored.
+    bytes: Vec<u8>,
+}
 
 impl Index {
-    /// Raises `program_height` to at most `end`, which the index has. Stops below the first unchecked
-    /// payment, and at a gap or a failed read of the feed.
+    /// Brings the unchecked payments up to date too, if a check has read them before.
+    pub async fn follow_programs(&self, ledger: &impl Ledger) -> Result<()> {
+        if self.read_progress()?.program_height == Height(0) {
+            return Ok(());
+        }
+        self.advance_program_height(ledger, self.synchronize_payments(ledger).await?.height).await
+    }
+
+    /// Raises `program_height` to `end`, which the index has. Stops at a gap of the feed.
     pub(crate) async fn advance_program_height(
         &self,
         ledger: &impl Ledger,
         end: Height,
     ) -> Result<()> {
-        let (epoch, start) = (ledger.get_epoch(), self.read_progress()?.program_height);
-        let mut height = start;
-        for _ in 0..MAX_PAGE_COUNT {
-            if height >= end {
-                break;
-            }
-            let page = ledger.read_feed(height, Some(PAGE_ENTRY_LIMIT)).await;
-            let Some(page) = page.ok().filter(|page| page.gap.is_none()) else { break };
-            height = page.end.height.min(end);
-            if let Some(unchecked) = self.find_unchecked_height(ledger.member(), &page.links)? {
-                height = height.min(unchecked.previous());
-                break;
-            }
-        }
-        if height <= start {
-            return Ok(());
-        }
-        self.apply_update(|update| {
+        loop {
+            let Progress { program_height: start, deletion_count, .. } = self.read_progress()?;
+            let version = IndexVersion { epoch: ledger.get_epoch(), deletion_count };
+            let (segments, height) = read_segments(ledger, self, start, end).await?;
             // A restart may have discarded the heights that were read.
             let stored_epoch = self.read_value::<EpochId>("SELECT value FROM epoch", [])?;
-            let program_height = &mut update.progress.program_height;
-            if (stored_epoch, ledger.get_epoch()) == (Some(epoch), epoch)
-                && *program_height >= start
+            if height == start
+                || [stored_epoch, Some(ledger.get_epoch())] != [Some(version.epoch); 2]
             {
-                *program_height = height.max(*program_height);
+                return Ok(());
             }
-            Ok(())
+            self.extend_version(version, |update| {
+                let progress = &mut update.progress;
+                // Otherwise another command has stored them.
+                if progress.program_height == start {
+                    progress.program_height = height;
+                    segments.into_iter().try_for_each(|it| self.append_segment(progress, it))?;
+                }
+                Ok(())
+            })?;
+            if height < end {
+                tracing::info!(%height, "reading the payments of the member's programs");
+            }
+        }
+    }
+
+    /// The stored heights above `after` that may have one of `queries`, oldest first, and the last stored height.
+    pub(crate) fn find_program_hits(
+        &self,
+        after: Height,
+        list_queries: impl FnOnce() -> Vec<ProgramQuery>,
+    ) -> Result<(Vec<ProgramHits>, Height)> {
+        let searched = LazyCell::new(|| {
+            let queries = list_queries().into_iter().map(|query| (create_entry(query), query));
+            queries.sorted_unstable().collect_vec()
+        });
+        self.read_snapshot(|| {
+            let (progress, mut hits) = (self.read_progress()?, Vec::new());
+            for id in (0..progress.segment_count).rev() {
+                let Segment { first, last, bytes } = self.read_segment(id)?;
+                if last.height <= after {
+                    break;
+                }
+                let queries = intersect_entries(bytes.as_chunks().0, &searched);
+                let after = first.height.previous().max(after);
+                hits.extend((!queries.is_empty()).then_some(ProgramHits { after, last, queries }));
+            }
+            hits.reverse();
+            Ok((hits, progress.program_height))
         })
     }
 
-    /// The first height in `links` with a payment by or from `member` that the index lacks.
-    fn find_unchecked_height(
+    /// A segment with a lower height keeps all of its entries, which can only cause a false hit.
+    pub(super) fn delete_segments_above(
         &self,
-        member: MemberIndex,
-        links: &[LaneLink<FeedTransfer>],
-    ) -> Result<Option<Height>> {
-        self.read_snapshot(|| {
-            for link in links {
-                for entry in &link.entries {
-                    let position = compute_position(link.height, entry.index);
-                    if (entry.request.member == member || entry.get_payer() == Some(member))
-                        && entry.outcome.is_payment()
-                        && self.find_transfer(position)?.is_none()
-                    {
-                        return Ok(Some(link.height));
-                    }
-                }
+        progress: &mut Progress,
+        height: Height,
+    ) -> Result<()> {
+        while let Some(id) = progress.segment_count.checked_sub(1) {
+            let mut segment = self.read_segment(id)?;
+            if segment.first.height <= height {
+                segment.last.height = segment.last.height.min(height);
+                return self.write_segment(id, &segment);
             }
-            Ok(None)
-        })
+            self.execute_statement("DELETE FROM program_segments WHERE id = ?", [id])?;
+            progress.segment_count = id;
+        }
+        Ok(())
     }
+
+    fn append_segment(&self, progress: &mut Progress, mut segment: Segment) -> Result<()> {
+        if let Some(id) = progress.segment_count.checked_sub(1)
+            && let previous = self.read_segment(id)?
+            && previous.has_room(segment.bytes.len(), segment.last)
+        {
+            segment.bytes.extend(previous.bytes);
+            (segment.first, progress.segment_count) = (previous.first, id);
+        }
+        let entries: &[Entry] = segment.bytes.as_chunks().0;
+        segment.bytes = entries.iter().copied().sorted_unstable().dedup().flatten().collect();
+        self.write_segment(progress.segment_count, &segment)?;
+        progress.segment_count += 1;
+        Ok(())
+    }
+
+    fn read_segment(&self, id: u32) -> Result<Segment> {
+        let stored: Option<(u32, Segment)> =
+            self.read_value("SELECT value FROM program_segments WHERE id = ?", [id])?;
+        let segment = stored.filter(|stored| stored.0 == id).map(|stored| stored.1);
+        segment.ok_or(RunError::DamagedIndex("it has lost the payments of a program"))
+    }
+
+    fn write_segment(&self, id: u32, segment: &Segment) -> Result<()> {
+        let columns = (id, encode_value(&(id, segment)));
+        self.execute_statement("REPLACE INTO program_segments VALUES (?, ?)", columns)
+    }
+}
+
+impl Segment {
+    fn has_room(&self, byte_count: usize, last: LedgerTime) -> bool {
+        self.bytes.len() + byte_count <= MAX_SEGMENT_ENTRIES * ENTRY_BYTES
+            && last.timestamp_ms.saturating_sub(self.first.timestamp_ms) <= MAX_SEGMENT_SPAN_MS
+    }
+}
+
+/// Reads a part of the heights above `after` and through `end`. Also returns the last of those.
+async fn read_segments(
+    ledger: &impl Ledger,
+    index: &Index,
+    mut after: Height,
+    end: Height,
+) -> Result<(Vec<Segment>, Height)> {
+    let (mut reader, mut segments) = (UncheckedReader::default(), Vec::<Segment>::new());
+    for _ in 0..MAX_BUFFERED_PAGES {
+        let byte_count: usize = segments.iter().map(|segment| segment.bytes.len()).sum();
+        if after >= end || byte_count >= MAX_SEGMENT_ENTRIES * ENTRY_BYTES {
+            break;
+        }
+        let page = ledger.read_feed(after, None).await?;
+        if page.gap.is_some() {
+            break;
+        }
+        after = page.end.height.min(end);
+        for link in page.links.into_iter().filter(|link| link.height <= end) {
+            let (time, mut bytes) = (LedgerTime::from(&link), Vec::new());
+            for saved in reader.list_payments(ledger, index, link).await? {
+                let fingerprints = saved.list_fingerprints().into_iter();
+                bytes.extend(fingerprints.flat_map(|it| create_entry((it, saved.get_class()))));
+            }
+            match segments.last_mut().filter(|segment| segment.has_room(0, time)) {
+                _ if bytes.is_empty() => {}
+                Some(segment) => {
+                    segment.bytes.extend(bytes);
+                    segment.last = time;
+                }
+                None => segments.push(Segment { first: time, last: time, bytes }),
+            }
+        }
+    }
+    Ok((segments, after))
+}
+
+fn create_entry((fingerprint, class): ProgramQuery) -> Entry {
+    let bytes = fingerprint.0.to_be_bytes();
+    let mut entry: Entry = std::array::from_fn(|index| bytes[index]);
+    entry[ENTRY_BYTES - 1] = entry[ENTRY_BYTES - 1] & !1 | u8::from(class == Class::Keyed);
+    entry
+}
+
+/// The queries of `searched` that `stored` has. Both are sorted, and either may be far longer than the other.
+fn intersect_entries(stored: &[Entry], searched: &[(Entry, ProgramQuery)]) -> Vec<ProgramQuery> {
+    if searched.len() <= stored.len() {
+        let found = searched.iter().filter(|(entry, _)| stored.binary_search(entry).is_ok());
+        return found.map(|&(_, query)| query).collect();
+    }
+    let list_queries = |&entry: &Entry| {
+        let rest = &searched[searched.partition_point(|other| other.0 < entry)..];
+        rest.iter().take_while(move |other| other.0 == entry).map(|&(_, query)| query)
+    };
+    stored.iter().flat_map(list_queries).collect()
 }

@@ -10,6 +10,7 @@ mod runs;
 mod sync;
 
 use std::cell::RefCell;
+use std::collections::HashSet;
 use std::ops::ControlFlow;
 use std::path::Path;
 use std::time::Duration;
@@ -21,6 +22,7 @@ use rusqlite::{
 use silverbrook_client::EpochId;
 use silverbrook_types::{GenesisRoot, Height, KeyDigest, LedgerClock, MemberIndex};
 
+pub(crate) use self::coverage::{ProgramHits, ProgramQuery};
 use self::integrity::{decode_value, encode_value};
 pub use self::runs::RunList;
 use crate::error::Result;
@@ -49,6 +51,7 @@ const SCHEMA: &str = "
     CREATE TABLE IF NOT EXISTS fingerprints (
         fingerprint INTEGER, namespace INTEGER, position INTEGER,
         PRIMARY KEY (fingerprint, namespace, position)) WITHOUT ROWID;
+    CREATE TABLE IF NOT EXISTS program_segments (id INTEGER PRIMARY KEY, value BLOB);
     CREATE TABLE IF NOT EXISTS runs (id BLOB PRIMARY KEY, value BLOB);
     CREATE TABLE IF NOT EXISTS last_files (run BLOB PRIMARY KEY, height INTEGER, value BLOB);
     CREATE TABLE IF NOT EXISTS reservations (key BLOB PRIMARY KEY, expiry_ms INTEGER);
@@ -87,8 +90,8 @@ pub(crate) struct Progress {
     feed_gap: LedgerTime,
     /// The highest `covered_height` of a checkpoint.
     covered_height: Height,
-    /// Through this height, the index has the unchecked payments too, but see `migrated_height`. Release 1
-    /// made no others. Later heights count only while the feed shows none.
+    /// Through this height, the index has the unchecked payments or their fingerprints, but see
+    /// `migrated_height`.
     pub program_height: Height,
     /// Both gaps are above this height.
     gap_start: Height,
@@ -101,8 +104,12 @@ pub(crate) struct Progress {
     name_gap: LedgerTime,
     /// Format 5 raised `program_height` past the debits under grants.
     lacks_debits: bool,
+    /// Its `program_height`, through which no program has paid with a key, but see `migrated_height`.
+    pub keyless_height: Height,
     /// How often heights were deleted, after a restart or to read a gap again.
     deletion_count: u64,
+    /// The rows of the table `program_segments`.
+    segment_count: u32,
 }
 
 /// Where a host keeps the index of `member`, relative to its other state.
@@ -187,6 +194,14 @@ impl Index {
 
     pub(crate) fn find_transfer(&self, position: i64) -> Result<Option<SavedTransfer>> {
         self.read_value("SELECT value FROM transfers WHERE position = ?", [position])
+    }
+
+    /// The positions of the stored transfers at `height`.
+    pub(crate) fn list_positions(&self, height: Height) -> Result<HashSet<i64>> {
+        let query = "SELECT position FROM transfers WHERE position >= ? AND position < ?";
+        let bounds = [height, height.next()].map(|height| compute_position(height, 0));
+        let mut statement = self.connection.prepare_cached(query)?;
+        Ok(statement.query_map(bounds, |row| row.get(0))?.collect::<Result<_, _>>()?)
     }
 
     /// The key of the oldest reservation that is open at `now_ms`.

@@ -56,6 +56,7 @@ impl Index {
             migrated_height,
             reread_height: start.1,
             lacks_debits: true,
+            keyless_height: program_height,
             ..convert_progress(start)
         };
         let mut update = Update::new(self, progress);
@@ -182,6 +183,7 @@ impl Index {
         self.execute_statement("DELETE FROM last_files WHERE height > ?", [height.0 as i64])?;
         self.delete_fingerprints(start[0])?;
         let mut progress = self.read_progress()?;
+        self.delete_segments_above(&mut progress, height)?;
         progress.deletion_count += 1;
         for value in [
             &mut progress.lane_height,
@@ -191,6 +193,7 @@ impl Index {
             &mut progress.covered_height,
             &mut progress.program_height,
             &mut progress.migrated_height,
+            &mut progress.keyless_height,
             &mut progress.reread_height,
             &mut progress.name_gap.height,
         ] {

@@ -1,5 +1,5 @@
-//! Brings the index up to date. It stores the checked payments, so its size does not follow the member's other
-//! traffic. The lanes say which transfers those are, and the feed has their contents.
+//! Brings the index up to date. It stores only the checked payments whole.
+//! The lanes say which transfers those are, and the feed has their contents.
 
 use std::collections::HashMap;
 use std::time::Duration;
@@ -205,7 +205,7 @@ impl Index {
     }
 
     /// Does nothing if another command has deleted heights, since `change` would then leave some unread.
-    fn extend_version(
+    pub(super) fn extend_version(
         &self,
         version: IndexVersion,
         change: impl FnOnce(&mut Update) -> Result<()>,

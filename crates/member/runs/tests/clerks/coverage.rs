@@ -124,7 +124,6 @@ async fn upgraded_index_refuses_a_name_that_may_be_the_key_of_a_pruned_call() {
 }
 
 #[tokio::test(start_paused = true)]
-#[ignore = "known failure: the own validator's search has no proof, so an omitted payment is paid again"]
 async fn payment_of_a_program_that_the_own_validator_omits_is_not_paid_again() {
     let host = Host::new();
     host.pay_with_key(3, 5, "INV-1");
@@ -133,7 +132,6 @@ async fn payment_of_a_program_that_the_own_validator_omits_is_not_paid_again() {
 }
 
 #[tokio::test(start_paused = true)]
-#[ignore = "known failure: no host stores the payments of programs, so it needs the own validator for pruned ones"]
 async fn host_that_has_seen_a_pruned_payment_of_a_program_pays_without_its_validator() {
     // With an odd seed, the member's own validator is down.
     let host = Host::connect(&MockLedger::new(1, None));
@@ -164,7 +162,6 @@ async fn generated_name_is_refused_with_or_without_quotes_once_the_other_form_ha
 }
 
 #[tokio::test(start_paused = true)]
-#[ignore = "known failure: a repeat reads the keys of programs only for its first four rows, so it pays the fifth again"]
 async fn run_is_refused_under_the_key_of_a_program_that_paid_any_of_its_rows() {
     for row_index in 0..5 {
         let (host, key) = (Host::new(), "rent".parse::<IdempotencyKey>().unwrap());
@@ -194,4 +191,70 @@ async fn saved_file_with_ids_is_recognized_by_a_new_index_after_pruning() {
         let ids = compare_saved_ids(ledger, &Host::connect(ledger).index, &file, &call).await;
         assert_eq!(ids.unwrap(), SavedIds::Equal, "is_pruned {is_pruned}");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn omitted_payment_of_a_program_matches_by_each_rule_and_only_within_its_period() {
+    let host = Host::new();
+    host.ledger.omit_matches();
+    for (amount, reference, day_count) in [(5, "INV-1", 60), (6, "INV-2", 10), (7, "INV-3", 0)] {
+        host.pay_with_key(3, amount, reference);
+        host.expect_rows(&format!("a{amount}"), &format!("0,4,{amount}"), Ok(1)).await;
+        sleep(day_count * DAY).await;
+    }
+    host.ledger.execute_keyless_call(create_call(0, 3, 8, ""));
+    for host in [Host::connect(&host.ledger), host] {
+        for row in ["0,3,9,INV-1", "0,3,6", "0,3,7", "0,3,8,,a_1"] {
+            host.expect_rows("b", row, Err("resemble")).await;
+        }
+        host.expect_rows("b --dry-run", "0,3,5\n0,3,7,,a_1", Ok(0)).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn row_that_a_pruned_payment_of_a_program_may_match_is_refused_without_the_own_validator() {
+    let host = Host::connect(&MockLedger::new(1, None));
+    host.pay_with_key(3, 5, "INV-1");
+    host.expect_rows("a", "0,3,6,INV-2", Ok(1)).await;
+    sleep(66 * DAY).await;
+    host.ledger.prune_history(DAY);
+    host.pay_with_key(8, 1, "");
+    for command in ["b", "b --repeat"] {
+        host.expect_rows(command, "0,3,7,INV-1", PRUNED).await;
+    }
+    host.expect_rows("b", "0,3,5,INV-3", Ok(1)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn payment_of_a_program_is_found_at_a_height_that_a_restart_has_discarded_before() {
+    let host = Host::new();
+    host.pay_with_key(3, 5, "INV-1");
+    let height = host.ledger.get_height();
+    host.pay_with_key(3, 6, "INV-2");
+    host.expect_rows("a", "0,4,1", Ok(1)).await;
+    host.ledger.restart_at(height);
+    host.pay_with_key(3, 7, "INV-3");
+    for (index, expected) in [(1, Err("resemble")), (3, Err("resemble")), (2, Ok(1))] {
+        host.expect_rows("b", &format!("0,3,9,INV-{index}"), expected).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn index_that_has_lost_the_payments_of_a_program_pays_nothing() {
+    let (directory, ledger) = (tempfile::tempdir().unwrap(), MockLedger::new(0, None));
+    let path = directory.path().join(Index::FILE_NAME);
+    let host = Host { ledger, index: Index::open(&path, DAY).unwrap() };
+    host.pay_with_key(3, 5, "INV-1");
+    host.expect_rows("a", "0,4,1", Ok(1)).await;
+    rusqlite::Connection::open(&path).unwrap().execute("DELETE FROM program_segments", []).unwrap();
+    host.expect_rows("b", "0,3,5,INV-1", Err("lost the payments of a program")).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn run_is_refused_under_the_key_of_a_program_that_many_equal_payments_follow() {
+    let (host, key) = (Host::new(), "rent".parse::<IdempotencyKey>().unwrap());
+    let call = Call { key: Some(key.compute_digest()), ..create_call(0, 3, 5, "Rent") };
+    host.ledger.execute_keyless_call(call);
+    (0..100).for_each(|_| host.pay_with_key(3, 5, "Rent"));
+    host.expect_rows("rent --repeat", "0,3,5,Rent", Err("this name is the key of")).await;
 }

@@ -226,7 +226,7 @@ impl MockLedger {
         self.state.borrow_mut().omits_matches = true;
     }
 
-    /// Runs `hook` during the next search of the member's validator.
+    /// Runs `hook` during the next search of the feed for the payments of programs.
     pub fn set_search_hook(&self, hook: impl Future<Output = ()> + 'static) {
         self.state.borrow_mut().search_hook = Some(Box::pin(hook));
     }
@@ -350,6 +350,8 @@ impl Ledger for MockLedger {
         after: Height,
         limit: Option<usize>,
     ) -> Result<Page<FeedTransfer>, ClientError> {
+        let hook = self.state.borrow_mut().search_hook.take_if(|_| limit.is_none());
+        OptionFuture::from(hook).await;
         self.delay_response().await;
         let mut state = self.state.borrow_mut();
         let mut page = state.read_page(|state| &state.feed, after, limit.unwrap_or(usize::MAX));
@@ -364,8 +366,6 @@ impl Ledger for MockLedger {
     }
 
     async fn find_payments(&self, search: &PaymentSearch) -> Result<PaymentMatches, ClientError> {
-        let hook = self.state.borrow_mut().search_hook.take();
-        OptionFuture::from(hook).await;
         self.delay_response().await;
         let state = self.state.borrow();
         if !state.has_own_validator || state.bug == Some(PlantedBug::IgnoresPrograms) {

@@ -154,7 +154,7 @@ async fn held_rows_are_paid_only_with_repeat_and_only_once() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn index_does_not_grow_with_the_payments_of_programs() {
+async fn index_grows_by_at_most_12_bytes_for_each_payment_of_a_program() {
     let (directory, mut host) = (tempfile::tempdir().unwrap(), Host::new());
     let path = directory.path().join("index");
     host.index = silverbrook_runs::Index::open(&path, DAY).unwrap();
@@ -162,7 +162,8 @@ async fn index_does_not_grow_with_the_payments_of_programs() {
     let size = path.metadata().unwrap().len();
     (0..2000).for_each(|number| host.pay_with_key(4, 1, &format!("Meter {number}")));
     host.expect_rows("b", "0,4,2,Meter 17", MATCH).await;
-    assert_eq!(path.metadata().unwrap().len(), size);
+    let growth = path.metadata().unwrap().len() - size;
+    assert!(growth <= 2000 * 12, "{growth}");
 }
 
 #[tokio::test(start_paused = true)]

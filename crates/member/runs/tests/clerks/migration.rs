@@ -45,7 +45,6 @@ async fn pruned_keyed_payment_stops_only_a_row_that_its_amount_could_match() {
 }
 
 #[tokio::test(start_paused = true)]
-#[ignore = "known failure: format 4 did not store a keyed transfer without a reference, so after pruning its key pays again as a name"]
 async fn run_is_refused_under_the_key_of_a_pruned_transfer_that_format_4_did_not_store() {
     for is_pruned in [false, true] {
         // With this seed, the ledger has rules version 1.

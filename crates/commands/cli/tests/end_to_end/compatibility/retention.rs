@@ -160,6 +160,29 @@ fn reads_after_pruning_start_at_the_first_kept_height_and_say_so() {
 }
 
 #[test]
+fn own_feed_is_read_from_and_to_a_pruned_time_of_release_1() {
+    let (_machine, Fixtures { workspace, .. }) = (lock_machine(), Fixtures::copy());
+    let _devnet = start_pruned_devnet(&workspace, "").0;
+    wait_for_pruned_history(&workspace);
+    let list_timestamps = |options: &str| {
+        let feed = format!("feed --cluster net --member 0 --validator 0 --timeout 300 {options}");
+        let output = workspace.run_command(feed.trim_end());
+        assert_eq!(output.code, 0, "{options}: {}", output.stderr);
+        let lines = output.stdout.lines().map(|line| line.parse::<serde_json::Value>().unwrap());
+        Vec::from_iter(lines.filter_map(|entry| entry["timestamp_ms"].as_i64()))
+    };
+    let all = list_timestamps("");
+    let distinct = std::collections::BTreeSet::from_iter(all.iter().copied());
+    assert!(distinct.len() > 2, "{all:?}");
+    for timestamp_ms in distinct {
+        let time = jiff::Timestamp::from_millisecond(timestamp_ms).unwrap();
+        let (earlier, later) = all.split_at(all.partition_point(|&it| it < timestamp_ms));
+        assert_eq!(list_timestamps(&format!("--from-time {time}")), later);
+        assert_eq!(list_timestamps(&format!("--to-time {time}")), earlier);
+    }
+}
+
+#[test]
 fn gateway_compares_a_run_with_the_retained_history() {
     let (_machine, Fixtures { workspace, .. }) = (lock_machine(), Fixtures::copy());
     let devnet = start_pruned_devnet(&workspace, "").0;
