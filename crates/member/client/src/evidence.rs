@@ -43,6 +43,8 @@ pub struct UnpaidProof {
 pub enum UnpaidScope {
     /// Nothing: the payment is unpaid so far.
     ThroughHeight,
+    /// The requests that this process has signed for the call, if any. Another attempt may still pay.
+    OwnAttempt,
     /// Every request whose expiry is at most `expiry_ms`.
     Attempts { expiry_ms: u64 },
     /// Every call with the same owner, key and contents, through the Unix time `until_ms`.
@@ -67,6 +69,16 @@ impl UnpaidProof {
     pub fn from_expiry(height: Height, timestamp_ms: u64, expiry_ms: u64) -> Option<Self> {
         let scope = UnpaidScope::Attempts { expiry_ms };
         (timestamp_ms > expiry_ms).then_some(Self { height, scope })
+    }
+
+    /// For a call whose requests a call that the ledger has saved by `height` excludes.
+    pub fn from_conflict(height: Height) -> Self {
+        Self { height, scope: UnpaidScope::OwnAttempt }
+    }
+
+    /// For a call that this process has not signed. It needs no read of the lane.
+    pub fn from_unsent_call() -> Self {
+        Self { height: Height(0), scope: UnpaidScope::OwnAttempt }
     }
 
     /// For a refusal that the ledger has saved at `height`.

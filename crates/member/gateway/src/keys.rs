@@ -78,7 +78,9 @@ impl<'a> KeyAccess<'a> {
             Ok(()) => self.attempt_call(&call, Intent::Pay).await,
             Err(problem) if problem.code == ErrorCode::Malformed => {
                 match Box::pin(self.find_status(&call)).await? {
-                    KeyStatus::Unused(_) | KeyStatus::Resolved(Resolution::Expired) => Err(problem),
+                    KeyStatus::Unused(_) | KeyStatus::Resolved(Resolution::Expired(_)) => {
+                        Err(problem)
+                    }
                     status => Ok(status),
                 }
             }
@@ -105,7 +107,7 @@ impl<'a> KeyAccess<'a> {
         let prediction = self.gateway.submitter.predict_resolution(&submission, timeout).await;
         match prediction.map_err(GatewayError::from)? {
             None => Ok(()),
-            Some(Resolution::Expired) => {
+            Some(Resolution::Expired(_)) => {
                 let detail = "the deadline has passed; this dry run changed nothing";
                 Err(Problem::new(ErrorCode::DeadlinePassed, detail))
             }
@@ -198,7 +200,7 @@ impl<'a> KeyAccess<'a> {
             let is_reader = self.token.is_read_only() && call.is_none();
             let may_see_first =
                 !is_foreign || record.is_some_and(|record| self.is_shared(record)) || is_reader;
-            let is_expired = matches!(&own, KeyStatus::Resolved(Resolution::Expired));
+            let is_expired = matches!(&own, KeyStatus::Resolved(Resolution::Expired(_)));
             if !may_see_first || own.is_in_use() || (is_expired && !is_foreign) {
                 return Ok(own);
             }
@@ -276,7 +278,7 @@ impl<'a> KeyAccess<'a> {
             .wait_for_resolution(&self.gateway.client, &location, self.get_timeout())
             .await?
         {
-            Some(Resolution::Expired) => return Ok(None),
+            Some(Resolution::Expired(_)) => return Ok(None),
             Some(Resolution::Saved(record)) if !location.has_call(call) => {
                 Some(Resolution::Conflict(record))
             }
@@ -292,7 +294,7 @@ impl<'a> KeyAccess<'a> {
                     .wait_for_resolution(&self.gateway.client, &location, self.get_timeout())
                     .await?
                 {
-                    Some(Resolution::Expired) => Some(Resolution::Expired),
+                    Some(expired @ Resolution::Expired(_)) => Some(expired),
                     resolution => return Ok(resolution.into()),
                 }
             }

@@ -17,7 +17,7 @@ use axum::response::{IntoResponse, Response};
 use serde::Deserialize;
 use silverbrook_api::server::{ProblemResponse, Query};
 use silverbrook_api::{ErrorCode, Problem, convert_wait};
-use silverbrook_client::Rfc3339Time;
+use silverbrook_client::{Rfc3339Time, UnpaidProof};
 use silverbrook_runs::{
     ControlTotals, FileRefusal, LedgerTime, PayeeCache, PaymentFile, RowReport, RunError,
     SavedCall, SavedIds, Turn, WOULD_APPLY, format_time, predict_file,
@@ -238,7 +238,7 @@ impl Run {
         access.is_open_run = true;
         loop {
             match access.submit_call(self.call.clone()).await? {
-                KeyStatus::Resolved(Resolution::Expired) if !access.get_timeout().is_zero() => {}
+                KeyStatus::Resolved(Resolution::Expired(_)) if !access.get_timeout().is_zero() => {}
                 status => return self.convert_status(status),
             }
             self.turn.lock().record_loss();
@@ -258,7 +258,11 @@ impl Run {
         if status.is_in_use() || matches!(status, KeyStatus::Resolved(Resolution::Pruned)) {
             return self.convert_status(status).map(Some);
         }
-        prediction.map(|outcomes| Some(RunOutcomes::Predicted(outcomes)))
+        match (prediction, status) {
+            (Ok(outcomes), _) => Ok(Some(RunOutcomes::Predicted(outcomes))),
+            (Err(problem), KeyStatus::Unused(proof)) => Err(add_unpaid_proof(problem, proof)),
+            (Err(problem), _) => Err(problem),
+        }
     }
 
     fn create_access(&self, timeout: Duration) -> KeyAccess<'_> {
@@ -446,6 +450,16 @@ fn describe_refusal(refusal: FileRefusal) -> Problem {
             format_time(end_ms)
         )),
     }
+}
+
+/// Without a proof, a 422 says only that this call has sent nothing.
+fn add_unpaid_proof(mut problem: Problem, proof: UnpaidProof) -> Problem {
+    if problem.code == ErrorCode::InvalidRequest {
+        let height = proof.get_height();
+        problem.detail =
+            format!("no call has this key through height {height}, and {}", problem.detail);
+    }
+    problem
 }
 
 fn refuse_run(cause: &str) -> Problem {

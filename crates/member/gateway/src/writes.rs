@@ -72,7 +72,7 @@ pub async fn submit_transfers(
         let timeout = convert_wait(query.wait_ms);
         let access = KeyAccess::new(&gateway, &caller.token, &caller.key, timeout);
         let status = Box::pin(access.find_status(&list.clone().into())).await?;
-        if matches!(status, KeyStatus::Unused(_) | KeyStatus::Resolved(Resolution::Expired)) {
+        if matches!(status, KeyStatus::Unused(_) | KeyStatus::Resolved(Resolution::Expired(_))) {
             return Err(problem);
         }
     }
@@ -248,6 +248,15 @@ pub fn describe_refusal(problem: Problem, proof: UnpaidProof) -> Problem {
     Problem { detail, refused_until_ms: Some(until_ms), ..problem }
 }
 
+fn describe_missed_deadline(proof: UnpaidProof) -> Problem {
+    let detail = format!(
+        "a call with this key has missed its deadline, as height {} records, so no call with this key ever \
+         executes; to pay late, use a new key",
+        proof.get_height()
+    );
+    Problem::new(ErrorCode::DeadlinePassed, detail)
+}
+
 pub fn convert_status(
     gateway: &GatewayState,
     status: KeyStatus,
@@ -271,15 +280,13 @@ pub fn convert_status(
             );
             Problem::new(ErrorCode::ResultPending, detail).with_retry_after(0)
         }
-        KeyStatus::Resolved(Resolution::Expired) => {
+        KeyStatus::Resolved(Resolution::Expired(_)) => {
             let detail =
                 "this gateway's attempt ended without executing; post it again with the same key";
             Problem::new(ErrorCode::RequestExpired, detail).with_retry_after(0)
         }
-        KeyStatus::Resolved(Resolution::DeadlinePassed(_)) => {
-            let detail = "a call with this key has missed its deadline, so no call with this key ever \
-                executes; to pay late, use a new key";
-            Problem::new(ErrorCode::DeadlinePassed, detail)
+        KeyStatus::Resolved(Resolution::DeadlinePassed(record)) => {
+            describe_missed_deadline(UnpaidProof::from_missed_deadline(record.height))
         }
         KeyStatus::Resolved(Resolution::Refused(cause, proof)) => {
             let problem = match cause {

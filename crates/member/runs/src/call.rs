@@ -45,7 +45,7 @@ pub enum CallEnd {
     Saved(SavedCall),
     /// By an earlier command.
     SavedEarlier(SavedCall),
-    Expired,
+    Expired(UnpaidProof),
     /// The ledger has the missed deadline as the key's result.
     DeadlinePassed(UnpaidProof),
     /// With the cause.
@@ -179,7 +179,7 @@ impl<L: Ledger> CallChecker<'_, L> {
                 {
                     continue;
                 }
-                RequestEnd::Expired(_) => return Ok(CallEnd::Expired),
+                RequestEnd::Expired(proof) => return Ok(CallEnd::Expired(proof)),
                 RequestEnd::Unknown(cause) => return Ok(CallEnd::Unknown(cause)),
             }
             self.turn.record_loss();

@@ -4,7 +4,7 @@ use std::collections::hash_map::Entry;
 use std::sync::Arc;
 use std::time::Duration;
 
-use silverbrook_client::{ClientError, get_unix_time_ms};
+use silverbrook_client::{ClientError, UnpaidProof, get_unix_time_ms};
 use silverbrook_types::{Amount, KeyDigest};
 
 use crate::cache::{AcceptedCall, LaneCursor};
@@ -125,11 +125,12 @@ impl State {
         } else if self.has_missed_deadline(submission, checked) {
             // The sender saves the miss instead of the call.
             None
-        } else if accepted.prove_expiry(checked).is_some()
-            || submission.limit.is_some_and(|(budget, _)| self.is_budget_pruned(budget))
+        } else if let Some(proof) = accepted.prove_expiry(checked) {
+            Some(Resolution::Expired(proof))
+        } else if submission.limit.is_some_and(|(budget, _)| self.is_budget_pruned(budget))
             || self.is_guard_outdated(&submission.extension.guard, checked)?
         {
-            Some(Resolution::Expired)
+            Some(Resolution::Expired(UnpaidProof::from_conflict(checked.height)))
         } else {
             let total = spent.0.saturating_add(sum_amounts(submission.operations()).0);
             let exceeded = submission.limit.filter(|(_, limit)| total > limit.0);
@@ -293,7 +294,7 @@ mod tests {
             submitter.state.find_unsent_resolution(retry.accepted(), checked, Amount(0)).unwrap()
         };
         assert_eq!(resolve_at(accepted.expiry_ms), None);
-        assert_eq!(resolve_at(accepted.expiry_ms + 1), Some(Resolution::Expired));
+        assert!(matches!(resolve_at(accepted.expiry_ms + 1), Some(Resolution::Expired(_))));
         let resolution = submitter.wait_for_resolution(&handle, TIMEOUT).await;
         assert!(matches!(resolution, Some(Resolution::Saved(_))), "{resolution:?}");
         assert_eq!(ledger.records.lock().executed.len(), 1);

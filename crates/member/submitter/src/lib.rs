@@ -40,7 +40,9 @@ use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use parking_lot::{Mutex, RwLock};
-use silverbrook_client::{Client, ClientError, DEFAULT_EXPIRY, RequestSigner, SendWindow};
+use silverbrook_client::{
+    Client, ClientError, DEFAULT_EXPIRY, RequestSigner, SendWindow, UnpaidProof,
+};
 use silverbrook_types::limits::MAX_CLOCK_DRIFT_MS;
 use silverbrook_types::{Amount, Call, Digest, Epoch, Height, KeyDigest, Operation, RequestId};
 use tokio::sync::{Notify, SetOnce, mpsc, watch};
@@ -300,7 +302,7 @@ impl Submitter {
             (|| timeout.saturating_sub(start.elapsed()), Cow::Borrowed(handle));
         let gap = self.state.view.borrow().cursor.gap;
         let mut resolution = self.state.resolve_handle(&handle, timeout).await;
-        while resolution == Some(Resolution::Expired)
+        while matches!(resolution, Some(Resolution::Expired(_)))
             && !get_timeout().is_zero()
             && let Some(submission) = handle.deferred.as_deref()
             && let Ok(admitted) = self.submit_call(submission.clone())
@@ -328,10 +330,10 @@ impl Submitter {
             ) if handle.is_own(call) => {
                 let (cause, timeout) = (RefusalCause::DailyLimit { spent, limit }, get_timeout());
                 let refusal = self.refuse_call(call.submission().clone(), cause, timeout).await;
-                refusal.unwrap_or(Some(Resolution::Expired))
+                refusal.unwrap_or(Some(Resolution::Expired(UnpaidProof::from_unsent_call())))
             }
             (Some(Resolution::Unsent(UnsentReason::DailyLimit { .. })), _) => {
-                Some(Resolution::Expired)
+                Some(Resolution::Expired(UnpaidProof::from_unsent_call()))
             }
             _ => resolution,
         }

@@ -63,8 +63,8 @@ impl Submitter {
             Resolution::Pruned
         } else if release1::may_still_pay(state, call) {
             Resolution::Unsent(UnsentReason::Release1MayPay)
-        } else if accepted.and_then(|call| call.prove_expiry(checked)).is_some() {
-            Resolution::Expired
+        } else if let Some(proof) = accepted.and_then(|call| call.prove_expiry(checked)) {
+            Resolution::Expired(proof)
         } else {
             return Ok(KeyLookup::Unused(proof));
         }))
@@ -87,7 +87,7 @@ impl Submitter {
         }
         let now_ms = state.client.get_timestamp_ms().max(checked.timestamp_ms);
         if state.find_deadline_timestamp_ms(submission).is_some_and(|time_ms| now_ms > time_ms) {
-            return Ok(Some(Resolution::Expired));
+            return Ok(Some(Resolution::Expired(UnpaidProof::from_unsent_call())));
         }
         let Some((budget, limit)) = submission.limit else { return Ok(None) };
         let spent = self.read_spending(budget.owner, timeout).await?;

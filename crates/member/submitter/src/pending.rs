@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use silverbrook_client::Client;
+use silverbrook_client::{Client, UnpaidProof};
 use silverbrook_types::{Call, ContentDigest, Operation};
 use tokio::sync::SetOnce;
 
@@ -86,7 +86,7 @@ impl CallHandle {
             (Resolution::Unsent(UnsentReason::DailyLimit { .. }) | Resolution::Refused(..), _)
                 if !is_own =>
             {
-                Resolution::Expired
+                Resolution::Expired(UnpaidProof::from_unsent_call())
             }
             _ => resolution.clone(),
         })

@@ -111,7 +111,7 @@ pub enum Resolution {
     /// Finalized. An outcome may be a rejection.
     Saved(Arc<CallRecord>),
     /// No request of this submitter executes it. Submitting it again is safe.
-    Expired,
+    Expired(UnpaidProof),
     /// The ledger has a missed deadline as the key's result, so no call with that key ever executes. The record
     /// is that of a placeholder, and may have another owner.
     DeadlinePassed(Arc<CallRecord>),

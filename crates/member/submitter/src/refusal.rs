@@ -61,7 +61,8 @@ impl Submitter {
         for _ in 0..MAX_ATTEMPTS {
             let handle = self.submit_call(refusal.clone())?;
             resolution = self.state.resolve_handle(&handle, deadline - Instant::now()).await;
-            if !matches!(resolution, None | Some(Resolution::Expired)) || Instant::now() >= deadline
+            if !matches!(resolution, None | Some(Resolution::Expired(_)))
+                || Instant::now() >= deadline
             {
                 break;
             }
@@ -118,8 +119,9 @@ impl State {
         let Some(record) = self.find_binding_refusal(submission, checked)? else {
             // A refusal of format version 5 names no call, and ends every attempt that preceded it.
             let placeholder = self.find_refusal_above(submission, accepted_height)?;
-            let is_ended = placeholder.is_some_and(|record| record.annotation.is_some());
-            return Ok((is_ended && !submission.is_refusal()).then_some(Resolution::Expired));
+            let refusal = placeholder
+                .filter(|record| record.annotation.is_some() && !submission.is_refusal());
+            return Ok(refusal.map(|it| Resolution::Expired(UnpaidProof::from_conflict(it.height))));
         };
         let until_ms = record.timestamp_ms + REFUSAL_PERIOD_MS;
         // A writer that refuses the call by itself starts a new period.

@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use silverbrook_client::{
-    Completion, GroupReceiver, MAX_REQUESTS_IN_FLIGHT, SavedOperations, get_unix_time_ms,
+    Completion, GroupReceiver, MAX_REQUESTS_IN_FLIGHT, SavedOperations, UnpaidProof,
+    get_unix_time_ms,
 };
 use silverbrook_types::limits::{KEY_WINDOW_MS, MAX_EXPIRY_MS, MAX_REQUEST_CALLS};
 use silverbrook_types::{Amount, Call, KeyDigest, Lane, Operation, RequestId};
@@ -245,8 +246,9 @@ async fn select_calls(
         let total = planned.saturating_add(sum_amounts(call.as_ref()).0);
         let submission = call.submission();
         let is_missed = state.has_missed_deadline(submission, checked);
+        let outdated = Resolution::Expired(UnpaidProof::from_conflict(checked.height));
         let resolution = (state.find_unsent_resolution(call.accepted(), checked, spent)?)
-            .or((has_row_conflict == Some(true) && !is_missed).then_some(Resolution::Expired));
+            .or((has_row_conflict == Some(true) && !is_missed).then_some(outdated));
         let expiry_ms = state.select_expiry_ms(call.accepted(), checked);
         let guard_calls = submission.extension.guard.create_calls(submission.key);
         let call_keys =

@@ -13,7 +13,7 @@ use fjall::{Database, Keyspace, KeyspaceCreateOptions};
 use futures_util::future::try_join_all;
 use itertools::Itertools;
 use silverbrook_atomic_file::replace_file;
-use silverbrook_client::{Client, ClientError, find_fork_height};
+use silverbrook_client::{Client, ClientError, UnpaidProof, find_fork_height};
 use silverbrook_submitter::{
     CallRecord, IdempotencyKey, MAX_CACHED_FILES, Release1Database, Resolution, convert_to_release1,
 };
@@ -233,7 +233,8 @@ impl Release1Store {
                     annotation: None,
                 }))
             }
-            Some(StoredResolution::Expired) => Resolution::Expired,
+            // This process never signs the request of release 1 again, and a quorum has stated its absence.
+            Some(StoredResolution::Expired) => Resolution::Expired(UnpaidProof::from_unsent_call()),
             None => Resolution::Pruned,
         }))
     }

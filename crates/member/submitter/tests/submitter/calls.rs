@@ -261,7 +261,8 @@ async fn limit_is_not_summed_over_pruned_history_and_is_exact_once_that_is_resto
     let (rebuilt, key) =
         (start_submitter(&ledger, second.path(), true), create_uuid(get_unix_time_ms() + 5_000));
     let handle = queue_limited_call(&rebuilt, &key, 500).unwrap();
-    assert_eq!(rebuilt.wait_for_resolution(&handle, TIMEOUT).await, Some(Resolution::Expired));
+    let resolution = rebuilt.wait_for_resolution(&handle, TIMEOUT).await;
+    assert!(matches!(resolution, Some(Resolution::Expired(_))), "{resolution:?}");
     assert!(matches!(queue_limited_call(&rebuilt, &key, 500), Err(SubmitterError::PrunedBudget)));
     intact
         .wait_for_resolution(&queue_limited_call(&intact, "kept", 7).unwrap(), TIMEOUT)

@@ -195,7 +195,7 @@ impl SubmissionArguments {
         }
         let failure = match &end {
             CallEnd::Unknown(cause) => Some(cause.clone()),
-            CallEnd::Expired => {
+            CallEnd::Expired(_) => {
                 result["status"] = "expired".into();
                 let advice = advise_on_expiry(ledger.client()).await;
                 Some(format!("the request expired and never executes; {advice}"))
@@ -282,7 +282,7 @@ impl SubmissionArguments {
             let submission = (Submission::new(key, call.clone()).with_guard(guard.clone()))
                 .with_deadline(checker.options.deadline_ms);
             let end = self.send_submission(submitter, key, submission, result).await?;
-            if !matches!(end, CallEnd::Expired)
+            if !matches!(end, CallEnd::Expired(_))
                 || Instant::now() >= deadline
                 || !submitter.has_guard_conflict(&guard).await.unwrap_or(false)
             {
@@ -338,7 +338,7 @@ impl SubmissionArguments {
                 CallEnd::Saved(SavedCall::from(&*record))
             }
             Some(Resolution::Saved(record)) => CallEnd::SavedEarlier(SavedCall::from(&*record)),
-            Some(Resolution::Expired | Resolution::Refused(..)) => CallEnd::Expired,
+            Some(Resolution::Expired(proof) | Resolution::Refused(_, proof)) => CallEnd::Expired(proof),
             Some(Resolution::DeadlinePassed(record)) => CallEnd::DeadlinePassed(UnpaidProof::from_missed_deadline(record.height)),
             Some(Resolution::Unsent(reason)) => bail!(InputError(reason.to_string())),
             Some(Resolution::Conflict(_)) => {
