@@ -257,7 +257,6 @@ fn load_is_stable_five_seconds_after_a_pause_or_burst_of_two_seconds() {
 }
 
 #[test]
-#[ignore = "known failure: 5 s after the packet loss, p99 is 2.5 s, expected at most 1.3 s"]
 fn load_that_is_stable_before_a_trigger_of_two_seconds_is_stable_five_seconds_after_it() {
     check_stability(Circuit::V2, &[Trigger::Pause, Trigger::Loss, Trigger::Burst]);
 }
