@@ -59,7 +59,7 @@ fn measure_peak_mib(index: usize, loads: &[&str]) -> u64 {
 }
 
 #[test]
-#[ignore = "a benchmark of 5 minutes, which needs 8 idle cores and a mount namespace"]
+#[ignore = "known failure: a lasting backlog on 4 busy cores took the voter to 509 MiB"]
 fn voter_stays_within_500_mib_under_many_small_requests() {
     let peak_mib = measure_peak_mib(1, &["--rate 8000 --unbatched --duration 100"; 3]);
     assert!(peak_mib <= 500, "the peak is {peak_mib} MiB");
