@@ -93,3 +93,6 @@ singly. The sync above with its recovery took 7.8, 6.4 and 7.5 core-seconds befo
 
 **Not chosen.** A larger `proof_margin` only moves the limit, and 30 million accounts pass any affordable one. Checking only the last certificate and the hash chain would halve the CPU time, but would store
 signatures that a faulty peer has chosen, and later hand them to clients.
+
+**With 30 million accounts.** `scripts/bench-catch-up 30000 122 50 --accounts 30000000 --set storage.snapshot_interval_heights=1500`, one run on a 32-core EPYC: the wiped validator synced 980 heights in passes of 3.3 and 0.2 s,
+voted 7.9 s after its start, and was ready after 8.2 s. The replay agreed. The ledger made only 10 heights a second and had no snapshot yet, so the download of a snapshot of this size is unmeasured.
