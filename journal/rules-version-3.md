@@ -25,13 +25,13 @@ So a restart is safe only if it retires every `k` that the rules allow, or payme
 
 | Option | Verdict |
 | --- | --- |
-| Retire the sum of the remaining quotas | Sound unless a lost seal raised one, and `propose` now prints it. Not the default: it spends every member's whole quota, and at the defaults for 400 members it is 40 million accounts, 2.5 GB on each validator |
+| Retire the sum of the remaining quotas | Sound unless a lost seal raised one, and `propose` now prints it. Not the default: it exceeds each member's quota, so nobody opens an account before a further change by the quorum. With 4 members that was 40,000 numbers, which took 125 s to open on a busy machine. At the defaults for 400 members it is 40 million accounts, 2.5 GB on each validator |
 | A rule limits openings to a burst and a rate, and the restart retires what the lost time allows | At one opening a second, a member needs 28 hours for its default quota, and a restart from a backup of yesterday retires 86,400 numbers. Voters know no quota, so they would count attempts, and a member without quota could use up everybody's rate. A rate for each member multiplies the range by 400. Ledgers under rules versions 1 and 2 would still need the margin |
 | A ceiling that only a quorum raises, which its approvers record | Sound, but it is a second quota, with a change by 267 members for each block of accounts |
 | Each validator records the count outside `data_dir` before it votes | The supplied unit lets a validator write nowhere else, and a lost host loses that file too |
 | New accounts get public numbers that differ from their index | Every reader uses one number for both, and four spare bits cannot keep unknown branches apart |
 
-What was built narrows one case: the proposer's record of its approved restarts now moves the range above that of a discarded restart, without a profile.
+What was built narrows two cases. A profile records the accounts that it has paid too, so the payer who would repeat a call objects to the range. And the proposer's record of its approved restarts now moves the range above that of a discarded restart, without a profile.
 
 ### Member indexes
 

@@ -82,14 +82,31 @@ impl Client {
         })
     }
 
-    /// One more than the greatest account that [`Self::record_opened_accounts`] has seen. A restart must
-    /// retire its number if it discards the account.
+    /// One more than the greatest account that [`Self::record_opened_accounts`] has seen, or that this
+    /// client has paid. A restart must retire its number if it discards the account.
     pub fn get_known_account_count(&self) -> u32 {
         self.shared.opening.known_account_count.load(Ordering::Relaxed)
     }
 
     pub fn raise_known_account_count(&self, count: u32) {
         self.shared.opening.known_account_count.fetch_max(count, Ordering::Relaxed);
+    }
+
+    /// A payer repeats its calls after a restart, and may be the only member with a record of their payees.
+    /// The client calls it for each receipt. Call it for a result that was read from a lane.
+    pub fn record_credited_accounts(&self, operations: &[Operation], outcomes: &[Outcome]) {
+        let results = operations.iter().zip(outcomes);
+        let payments = results.filter(|(_, outcome)| outcome.is_payment());
+        self.record_existing_accounts(
+            payments.filter_map(|(operation, _)| Some(operation.get_debit()?.to)),
+        );
+    }
+
+    /// Raises [`Self::get_known_account_count`] above those of `ids` that were opened after genesis.
+    pub fn record_existing_accounts(&self, ids: impl Iterator<Item = AccountId>) {
+        if let Some(id) = ids.max().filter(|id| id.0 >= self.epochs().genesis().account_count) {
+            self.raise_known_account_count(id.0 + 1);
+        }
     }
 
     /// Returns whether `outcomes` open an account.

@@ -326,7 +326,9 @@ impl Client {
         receipt: Certified<Receipt>,
     ) -> Result<VerifiedReceipt, CallError> {
         let certificate = self.verify_certificate(receipt.certificate).await?;
-        Ok(VerifiedReceipt::new(request, digest, receipt.value, certificate)?)
+        let receipt = VerifiedReceipt::new(request, digest, receipt.value, certificate)?;
+        self.record_credited_accounts(&receipt.request().operations, receipt.outcomes());
+        Ok(receipt)
     }
 
     /// An occasional probe hedges early, which exposes a validator that inflates the hedge delay by

@@ -194,7 +194,7 @@ pub(crate) async fn read_accounts(
     min_height: Height,
     timeout: Duration,
 ) -> Result<AccountRead, ClientError> {
-    let (accounts, header) = if ids.len() <= MAX_SINGLE_READS {
+    let (accounts, header): (Vec<Option<_>>, _) = if ids.len() <= MAX_SINGLE_READS {
         let reads = ids.iter().map(|&id| client.get_account(id, min_height, timeout));
         let reads = try_join_all(reads).await?;
         let header = reads.iter().map(|read| *read.header()).max_by_key(|header| header.height);
@@ -204,6 +204,8 @@ pub(crate) async fn read_accounts(
         let accounts = ids.iter().map(|id| table.accounts().get(id.0 as usize).copied());
         (accounts.collect(), Some(*table.header()))
     };
+    let existing = ids.iter().zip(&accounts).filter(|(_, account)| account.is_some());
+    client.record_existing_accounts(existing.map(|(&id, _)| id));
     let (locked_ids, closed) = match header {
         Some(header) => tokio::try_join!(
             client.list_locked_accounts(member, &header, timeout),

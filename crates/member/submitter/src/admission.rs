@@ -183,6 +183,11 @@ impl State {
         match tokio::time::timeout(timeout, self.wait_until_final(handle)).await.ok()? {
             Ok(state) => {
                 if let CallState::Resolved(Resolution::Saved(record)) = &state {
+                    if let CallState::Pending(call) = &handle.state
+                        && call.submission().content_digest == record.content_digest
+                    {
+                        self.client.record_credited_accounts(call.as_ref(), &record.outcomes);
+                    }
                     let store = self.persist_record(record);
                     tokio::time::timeout(timeout.max(MIN_CONFIRMATION_TIMEOUT), store)
                         .await

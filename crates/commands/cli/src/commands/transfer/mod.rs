@@ -192,6 +192,7 @@ impl SubmissionArguments {
         };
         if let CallEnd::Saved(saved) | CallEnd::SavedEarlier(saved) = &end {
             session.client.record_opened_accounts(&saved.outcomes);
+            session.client.record_credited_accounts(&call.operations, &saved.outcomes);
         }
         let failure = match &end {
             CallEnd::Unknown(cause) => Some(cause.clone()),

@@ -241,7 +241,7 @@ fn check_restored_hosts(has_voting_log: bool, has_holders_approval: bool) {
         workspace.expect_json(0, &format_approval(index));
     }
     if !has_holders_approval {
-        fs::remove_file(workspace.get_path("0.json")).unwrap();
+        fs::copy(workspace.get_path("3.json"), workspace.get_path("0.json")).unwrap();
     }
     let _validators = [1, 2, 3].map(start_validator);
     check_ledger_waits(&workspace, &devnet, 3);

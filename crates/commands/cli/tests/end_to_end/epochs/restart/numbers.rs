@@ -62,6 +62,25 @@ fn payment_to_a_discarded_account_reaches_no_new_owner() {
 }
 
 #[test]
+fn payer_of_a_discarded_account_refuses_a_range_that_omits_it() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let (devnet, _) = start_with_backup(&workspace);
+    for member in [1, 2] {
+        workspace.expect_json(0, &format!("open-account {CLUSTER} --member {member}"));
+    }
+    let payers = ["command", "file"].map(|name| create_profile(&workspace, &devnet, name, 0));
+    workspace.expect_json(0, &format!("transfer {} --from 0 --to 9 --amount 5", payers[0]));
+    workspace.write_file("rows.csv", "from,to,amount\n0,9,6\n");
+    workspace.expect_json(0, &format!("submit {} --transfers rows.csv", payers[1]));
+    lose_later_heights(&workspace, &devnet);
+    submit_proposal(&workspace, &format!("{} --retire-accounts 1", format_proposal(0)));
+    for payer in payers {
+        let approval = format!("{} {payer} {CONSENT}", format_approval(0));
+        workspace.expect_error(2, &approval, "`--retire-accounts 1002`");
+    }
+}
+
+#[test]
 fn second_restart_from_the_same_backup_retires_more_and_a_waiting_opening_skips_the_range() {
     let (_machine, workspace) = (lock_machine(), Workspace::new());
     let (mut devnet, height) = start_with_backup(&workspace);
