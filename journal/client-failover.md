@@ -97,3 +97,23 @@ The slowest request in ms, simulated with 5 of 16 validators sending junk shards
 | Both | 1,518 | 2,237, 2,115, 1,875 |
 
 The simulated client had left a faulty own validator before any receipt, which the library never did, and had counted a refusal as a hedge. All four rows have the corrected model.
+
+Other simulated cases, on 48 seeds each, with 22 validators unless the row says otherwise. Each cell has the median and the worst run, in ms:
+
+| Case | Figure | Before | After | Runs that fail a gate |
+| --- | --- | --- | --- | --- |
+| Junk proofs | Slowest request | 2,102; 3,778 | 2,064; 4,200 | 3, then 4 |
+| Crashes | Slowest request | 1,420; 3,514 | 1,396; 2,510 | 8, then 3 |
+| Collusion | Slowest request | 2,976; 4,277 | 2,960; 4,251 | 7, then 3 |
+| A stall | Drain | 1,516; 3,144 | 1,624; 2,590 | 0, then 0 |
+| A stall at 7,500 requests a second, 16 validators and a small leader | Drain | 5,050; 9,255 | 5,341; 12,805 | 1, then 2 |
+| Overload, 16 validators | Light members' p99 | 1,070; 1,233 | The same | Not checked |
+
+With junk proofs, 3 of 48 runs still have a request of over 3 s.
+
+### On real processes
+
+16 validators shared 4 cores of a busy machine, at 240 transfers a second. Four lost their links to the other twelve for 26 s, while clients still reached them. The old and the new client sent for those four members at the same time.
+From 5 s after the onset, the old one's p99 exceeded that of the other members by over 250 ms in 2, 6, 4 and 9 seconds of four runs, and the new one's in none. In the first run, the starved ledger stalled after 17 s.
+
+Both clients followed the other members when the four were killed, stopped, unreachable or wiped, and when the clients were cut off with them. So the wiped site's delay was not reproduced at this size, where a wiped validator catches up within seconds.

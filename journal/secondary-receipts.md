@@ -73,3 +73,22 @@ The load hosts were 72% idle, so the client's CPU was the wrong guess. One load 
 | Of those, without an earlier receipt from the secondary | 76 | 0 |
 
 The limit is now one call per linger for each member. That covers every request of a member that batches, however many members share a process. Members that do not batch make at most 6,400 such calls a second together.
+
+## A secondary that is starved too
+
+A secondary stayed while under a third of its receipts were late, and a starved validator is punctual most of the time. One receipt that is over 60 ms late now replaces it.
+I replayed the rule on the finalization times of that real run, with a request from every member at every height. The figure is the worst member's p99 of the time from its site's median validator to its first receipt, on three seeds:
+
+| Rule | ms |
+| --- | --- |
+| Before | 94, 62, 57 |
+| Replace after one lag of 120 ms | 62, 62, 60 |
+| **Replace after one lag of 60 ms** | 46, 40, 41 |
+| A penalty in proportion to the lag | 73, 60, 124 |
+
+Each member still chose about two secondaries in 45 s. Simulated with 22 validators on 48 seeds, the median p99 from 5 s after the onset went from 836 to 830 ms with junk proofs, from 812 to 822 with crashes, and from 857 to 843 with collusion.
+
+**Tried without gain:** copying requests to the secondary after an own lag of 60 ms instead of 120. In the trace, that covers 35 instead of 31 of the 36 sampled transfers that were cut late, and copies 12% of all instead of 7%.
+Simulated with 40 validators and `--steal 120` on 48 seeds, the median p99 went from 352 to 347 ms, and the mean from 377 to 384.
+
+The linger and the client's CPU were left alone. In that run the slowest 1% reached their validator after 19 to 29 ms, and had their receipt 5 to 13 ms after it had finalized.

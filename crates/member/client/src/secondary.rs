@@ -139,3 +139,28 @@ async fn deliver_receipt(
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use silverbrook_mock_ledger::{Behaviour, create_transfer, start_ledger};
+    use silverbrook_types::TransferKey;
+
+    use super::*;
+    use crate::{DEFAULT_EXPIRY, RequestSigner};
+
+    #[tokio::test]
+    async fn calls_are_limited_for_each_route_and_not_for_the_process() {
+        let (ledger, mock_client, _) = start_ledger([Behaviour::Honest; 4]).await;
+        let urls = Vec::from_iter(mock_client.endpoints().iter().map(|endpoint| endpoint.url()));
+        let client = Client::new(ledger.genesis.clone(), &urls).unwrap();
+        let signer = RequestSigner::new(&client, TransferKey::from_seed(&[0; 32])).unwrap();
+        let request = signer.sign_request(vec![create_transfer(5, false)], DEFAULT_EXPIRY).unwrap();
+        client.resolve_request(request.into(), DEFAULT_EXPIRY).await.unwrap();
+        for _ in 0..5000 {
+            let member = client.prefer_validator(ValidatorIndex(0)).unwrap();
+            member.route.secondary.enable_calls();
+            assert!(member.select_secondary(None).is_some());
+        }
+        assert!((0..5000).any(|_| client.select_secondary(None).is_none()));
+    }
+}

@@ -18,6 +18,8 @@ use crate::{FinalityDelay, MIN_HEDGE_DELAY};
 
 /// A receipt is late if it follows the first one by more. Validators of one site differ by less.
 const MAX_LAG: Duration = Duration::from_millis(25);
+/// A receipt that follows by more gives `MAX_PENALTY` at once. A starved validator is punctual most of the time.
+const MAX_SINGLE_LAG: Duration = Duration::from_millis(60);
 /// A late receipt adds this to the penalty, and a punctual one subtracts 1.
 const LATE_PENALTY: u32 = 2;
 const MAX_PENALTY: u32 = 3 * LATE_PENALTY;
@@ -97,6 +99,7 @@ impl<V: Copy + Eq> Secondary<V> {
         if self.current.is_some_and(|(current, _)| current == validator) {
             self.penalty = match lag {
                 Some(lag) if lag <= MAX_LAG => self.penalty.saturating_sub(1),
+                Some(lag) if lag > MAX_SINGLE_LAG => MAX_PENALTY,
                 _ => (self.penalty + LATE_PENALTY).min(MAX_PENALTY),
             };
         }
@@ -140,6 +143,16 @@ mod tests {
             let last = validators[5999];
             assert!(last.is_multiple_of(4) && !validators.contains(&0), "seed {seed}");
             assert!(validators[5000..].iter().all(|&validator| validator == last), "seed {seed}");
+        }
+    }
+
+    #[test]
+    fn search_leaves_a_validator_that_is_rarely_but_very_late() {
+        for seed in 0..100 {
+            let validators = run_requests(seed, 6000, |validator, index| {
+                Some(if validator % 2 == 1 && index % 20 == 0 { 300 } else { 5 })
+            });
+            assert!(validators[5999].is_multiple_of(2), "seed {seed}");
         }
     }
 
