@@ -30,3 +30,7 @@ One simulator test took 151 CPU-seconds at level 1, 148 without debug assertions
 **The fast tier on 2 cores.** At 449543ab the node's program did not end within 280 s, because of an [unlimited prefault](bugs/prefault-without-limit.md), and the others took 409 s.
 A test that waits for 135 s and the audit crate's recursive proofs (66 s) then moved to the slow tier. At 95b644ee, `taskset -c 0,1 cargo test --workspace` passed 1,261 tests in 391 s after the build,
 and its largest process took 3.2 GB. On a busy machine, 779f38e9 took 456 s, of which the storage crate's tests took 166.
+
+**Link-time optimization for the release: tried, and not adopted.** Four validators at 30,000 transfers a second, on an idle machine with AVX2, three alternating runs of 25 s.
+A follower's replica thread took 7.9, 7.9 and 7.5 ms per batch without it, and 7.1, 7.6 and 7.9 with `lto = "thin"`. Its jobs took 4.6 to 4.8 against 4.5 to 4.8, and p99 was 197 to 205 ms against 193 to 206.
+The hot code is assembly, vector code within one crate, and cache misses. Fat LTO and one codegen unit were not tried.

@@ -85,3 +85,25 @@ The full rounds only equalled the library's, even with one half's S-boxes beside
 
 A stolen vCPU stalls a proof while it holds a task, so the expected stall is the share of steal times the core time of the short steps, whatever the number of threads.
 Repeating a task needs inputs that outlive the step, which the sumchecks do not have. Class 3 halves that core time: on real hosts a typical proof took 65 and 78 ms instead of 88 and 102.
+
+## What the slowest 1% wait for, and why 170 ms is out of reach
+
+Commit f703c747 on an otherwise idle machine with 32 vCPUs and AVX2, 25 s at 30,000/s, with a replay that agreed. The validators' stage traces were joined with every receipt.
+The steps are means over the slowest 1%, in ms.
+
+| Run | p99 | Until the cut | Executing | Proving | Verifying | Certificate to receipt |
+| --- | --- | --- | --- | --- | --- | --- |
+| Defaults, three runs without steal | 198, 253, 192 | 84, 94, 89 | 9, 12, 10 | 91, 138, 82 | 13, 14, 8 | 12, 11, 11 |
+| Defaults, two runs that lost 0.2 and 0.5 vCPU | 269, 278 | 85, 81 | 16, 15 | 158, 166 | 12, 15 | 17, 17 |
+| No aggregation at all, which only shows the floor | 198, and 186 to 189 in the first 12 s | 106 | 7 | 69 | 8 | 11 |
+
+- **The floor is about 185 ms.** Batches are 85 ms apart, because aggregation may take only a third of the threads. A class 4 proof takes 60 to 64 ms even with no aggregation, and the other steps 25 to 30.
+  The best periods of 3 s had a p99 of 180 to 186 ms in every variant. A shorter interval needs more aggregation, so 170 ms on no more CPU needs a cheaper proof.
+- **Above the floor, the tail is proofs that run beside three or four aggregation jobs.** A proof pauses only the job of its own process. In the run with 253 ms, the median proof took 59 ms beside one job and 87 beside four.
+- **The genesis proof often lifts the lag past 15 s.** The interval is then 100 ms for the rest of such a run, and p99 about 205 ms.
+
+| Tried | p99, ms | Cores | Verdict |
+| --- | --- | --- | --- |
+| 4 threads for a job instead of 6, alternately with the first row | 205, 201, 197 | 17.6 to 17.8, against 17.4 to 19.1 | No run was as bad, but the median is no better, and the interval was 100 ms more often. Not adopted |
+| 3 threads, one run | 206 | 18.9 | The lag was 12 s at the end, with four jobs running almost throughout |
+| 8 and 16 threads for a proof, one run each with steal | 276; 326 | 17.4; 20.6 | No gain |

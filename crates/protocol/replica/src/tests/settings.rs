@@ -110,3 +110,15 @@ fn v1_honest_validators_fill_the_pool_and_keep_a_reserve_whatever_the_others_cla
             >= 1.0
     );
 }
+
+#[test]
+fn o5_aggregation_interval_follows_each_change_of_the_claimed_threads() {
+    let load = crate::AggregationLoad { batch_core_ms: 600, ..Default::default() };
+    let mut table = ProfileTable::new(create_committee(10), create_profile(8), 32);
+    let intervals_ms = [Some(8), Some(1), None].map(|thread_count| {
+        table.set_profile(ValidatorIndex(0), thread_count.map(create_profile));
+        table.set_aggregation_load(load);
+        table.own().min_batch_interval_ms
+    });
+    assert_eq!(intervals_ms, [32, 37, 32]);
+}
