@@ -14,6 +14,8 @@ use crate::{Config, PacingTuning};
 const BURST_FACTOR: usize = 4;
 /// With this many batches of the largest size waiting, every suitable prover is needed.
 const DEEP_BACKLOG_BATCH_COUNT: usize = 4;
+/// More waiting operations than this behind smaller batches show that the provers are too few to spare one.
+const MAX_SHORT_QUEUE_COUNT: usize = MAX_BATCH_OPERATIONS / 4;
 
 #[derive(Default)]
 pub struct BatchPolicy {
@@ -25,8 +27,11 @@ pub struct BatchPolicy {
     last_cut_ms: Option<u64>,
     /// The time between the last two cuts, up to two batch intervals.
     last_interval_ms: u64,
-    /// The moving average of the time in which a small batch fills, or a lower bound.
-    fill_ms: Option<f64>,
+    /// The operations that were waiting at the last cut, and those that the batch before it left.
+    waiting_count: usize,
+    remaining_count: usize,
+    /// Of the cuts since `timely_count` was last 0.
+    arrivals: ArrivalRate,
     /// The time until which the batches so far have used up the rate of full ones.
     paced_until_ms: u64,
     /// The same for the rate of one batch per batch interval, at most a burst ahead.
@@ -42,6 +47,13 @@ pub struct BatchPolicy {
     /// The certificates since the last late one, or the last backlog.
     timely_count: usize,
     finalized_times_ms: VecDeque<u64>,
+}
+
+/// Decaying sums. Their quotient is unbiased, unlike an average of the quotients of short intervals.
+#[derive(Default)]
+struct ArrivalRate {
+    operation_count: f64,
+    period_ms: f64,
 }
 
 struct PendingBatch {
@@ -107,8 +119,9 @@ impl BatchPolicy {
 
     /// Whether a slow prover's proof would delay more operations than a wait for a faster prover.
     pub fn may_wait_for_prover(&self, waiting_count: usize) -> bool {
-        waiting_count < DEEP_BACKLOG_BATCH_COUNT * self.max_operation_count
-            && self.pending.iter().any(|batch| batch.is_largest)
+        waiting_count <= MAX_SHORT_QUEUE_COUNT
+            || waiting_count < DEEP_BACKLOG_BATCH_COUNT * self.max_operation_count
+                && self.pending.iter().any(|batch| batch.is_largest)
     }
 
     /// Whether votes are delayed, which means that the leader or the voters lack CPU time.
@@ -148,6 +161,7 @@ impl BatchPolicy {
         let elapsed_ms = self.last_cut_ms.map_or(0, |last_ms| now.since(last_ms));
         self.last_interval_ms = elapsed_ms.min(2 * input.settings.batch_interval_ms);
         self.last_cut_ms = Some(now.monotonic_ms);
+        self.waiting_count = input.waiting_count;
         let interval_ms = input.settings.batch_interval_ms;
         self.interval_paced_until_ms = (self.interval_paced_until_ms.max(now.monotonic_ms)
             + interval_ms)
@@ -166,13 +180,7 @@ impl BatchPolicy {
         let raised_count = self.full_count + self.full_count.div_ceil(16);
         self.full_count =
             preferred_count.unwrap_or(raised_count).clamp(1, self.max_operation_count);
-        if self.is_keeping_up() {
-            let fitting_count = preferred_count.unwrap_or(operation_count) as u64;
-            let sample_ms = self.last_interval_ms * fitting_count / operation_count.max(1) as u64;
-            let average_ms = self.fill_ms.get_or_insert(sample_ms as f64);
-            *average_ms +=
-                (sample_ms as f64 - *average_ms) / self.tuning.min_timely_count.max(1) as f64;
-        }
+        self.record_arrivals(operation_count);
         let is_large =
             !self.is_keeping_up() && preferred_count.is_some_and(|count| operation_count > count);
         self.pending.push_back(PendingBatch {
@@ -247,8 +255,7 @@ impl BatchPolicy {
         let max_debt_ms = self.tuning.burst_count.saturating_sub(1) * full_interval_ms;
         let mut delay_ms = debt_ms.saturating_sub(max_debt_ms);
         // A load that overflows small batches would gain nothing from their rate, at the highest cost.
-        let is_overflowing = self.is_keeping_up()
-            && self.fill_ms.is_none_or(|fill_ms| fill_ms < small_batch_interval_ms as f64);
+        let is_overflowing = self.is_keeping_up() && self.is_filled_within(small_batch_interval_ms);
         let min_interval_ms = match self.is_full(input.waiting_count) {
             // A longer wait would take the batch into a third larger class.
             true if is_overflowing && input.waiting_count > BURST_FACTOR * self.full_count => {
@@ -281,7 +288,27 @@ impl BatchPolicy {
         self.timely_count >= self.tuning.min_timely_count
     }
 
+    /// The last cut has taken `cut_count` operations. Batches would hide the growth of a backlog, because
+    /// small ones are paced.
+    fn record_arrivals(&mut self, cut_count: usize) {
+        let arrival_count = self.waiting_count.saturating_sub(self.remaining_count);
+        self.remaining_count = self.waiting_count.saturating_sub(cut_count);
+        let decay = 1.0 - 1.0 / self.tuning.min_timely_count.max(1) as f64;
+        let ArrivalRate { operation_count, period_ms } = &mut self.arrivals;
+        *operation_count = decay * *operation_count + arrival_count as f64;
+        *period_ms = decay * *period_ms + self.last_interval_ms as f64;
+    }
+
+    /// Whether the arrivals fill a batch of the preferred work within `interval_ms`, or are unknown.
+    fn is_filled_within(&self, interval_ms: u64) -> bool {
+        let ArrivalRate { operation_count, period_ms } = self.arrivals;
+        self.full_count as f64 * period_ms <= operation_count * interval_ms as f64
+    }
+
     fn set_timely_count(&mut self, timely_count: usize) {
+        if timely_count == 0 {
+            self.arrivals = ArrivalRate::default();
+        }
         let was_keeping_up = self.is_keeping_up();
         self.timely_count = timely_count;
         if was_keeping_up && !self.is_keeping_up() {

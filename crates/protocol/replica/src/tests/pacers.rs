@@ -92,6 +92,35 @@ fn o5_load_that_would_overflow_small_batches_keeps_the_interval() {
 }
 
 #[test]
+fn o5_backlog_behind_paced_small_batches_restores_the_interval() {
+    // The leader cuts 860 operations every 35 ms, while `arrival_count` arrive.
+    let counts = [860, 1050].map(|arrival_count| {
+        let mut policy = BatchPolicy::new(&Config::default());
+        finalize_batches(&mut policy, 0, 1..17, 0);
+        policy.record_cut(create_time(0), create_input(0));
+        for index in 1..=20 {
+            let waiting_count = 860 + index * (arrival_count - 860);
+            policy.record_cut(create_time(35 * index as u64), create_input(waiting_count));
+            policy.record_batch(Height(0), 860, Some(860));
+        }
+        count_cuts(&mut policy, 2000, 1800)
+    });
+    assert_eq!(counts, [34, 17]);
+}
+
+#[test]
+fn v2_batch_waits_for_a_faster_prover_unless_that_costs_capacity() {
+    let mut policy = BatchPolicy::new(&Config::default());
+    let list_verdicts = |policy: &BatchPolicy| {
+        [4096, 4097, 4 * MAX_COUNT].map(|waiting_count| policy.may_wait_for_prover(waiting_count))
+    };
+    policy.record_batch(Height(1), 5000, Some(5000));
+    assert_eq!(list_verdicts(&policy), [true, false, false]);
+    policy.record_largest_batch(Height(1), SETTINGS);
+    assert_eq!(list_verdicts(&policy), [true, true, false]);
+}
+
+#[test]
 fn o5_burst_does_not_wait_for_the_interval_of_an_overflow() {
     let counts = [4 * 860, 4 * 860 + 1].map(|waiting_count| {
         let mut policy = BatchPolicy::new(&Config::default());
