@@ -20,12 +20,15 @@ So the client accepts a common prefix. It prefers equal pages for 2 s, because a
 
 ## What still has no proof
 
-A search now takes only the heights of its matches from the own validator, and reads those heights from the proved feed. So that validator can omit a payment, but cannot show one that was never made.
+A search now takes only the heights of its matches from the own validator, and reads those heights from the proved feed. So that validator cannot show a payment that was never made.
 It costs one call for each height with a match, and a page ends after 100 such heights.
 
-A statement, the past balance of one account, and the completeness of a search rest on the own validator, or on f + 1 others. Two ways to end that were examined, and neither was built:
+A statement, the past balance of one account, and the completeness of a search have no proof. Two ways to stop trusting the own validator for them were rejected:
 
 - **Always ask f + 1.** With 400 validators, each page would be computed 267 times, and after pruning only the own validator has the answer to a search.
 - **Derive them from the proved feed.** That shows every omission, but reads the member's whole feed for the period instead of an index, and a statement also needs a proved balance at one end, which for a past height is the table of all accounts.
 
-`own_validator_changes_no_statement_past_balance_or_search` is marked as a known failure. A caller that needs the proof can have it today: `feed --account` and `--reference-prefix` filter the proved feed, and `balance --proof` checks a past balance against the state root.
+**Decision.** One other validator must give the same page, or a part of it, which is then the result. Up to four are asked in turn. If none confirms the page and one contradicts it, f + 1 decide.
+So the own validator cannot change a read alone, and faulty others can force the expensive case only if all four are faulty. The cost is a second computation of each page, after the first, and up to half of the timeout if the others are silent. It was not measured.
+
+The own validator's answer still stands if those four are down or have pruned it, and a second faulty validator can confirm a false one. A caller that needs the proof can have it today: `feed --account` and `--reference-prefix` filter the proved feed, and `balance --proof` checks a past balance against the state root.

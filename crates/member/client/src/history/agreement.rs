@@ -12,6 +12,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 
 use super::HistoryReader;
 use super::tally::{Answer, PrefixTest, Tally, is_pruned};
+use super::witness::Confirmation;
 use crate::failover::{LastError, add_jitter};
 use crate::{CallError, ClientError, ProofError};
 
@@ -43,10 +44,33 @@ impl HistoryReader {
     ) -> Result<T, ClientError> {
         let deadline = Instant::now() + self.timeout;
         match self.collect_answers(path, is_prefix, deadline).await? {
+            Agreement::Reached(Ok(value)) if self.trusted_validator.is_some() => {
+                Box::pin(self.check_trusted_answer(path, value, is_prefix)).await
+            }
             Agreement::Reached(answer) => answer.map_err(ClientError::Refused),
             Agreement::Pruned { bound, refusals } => {
                 Err(ClientError::Pruned(self.find_first_kept(bound, refusals, deadline).await))
             }
+        }
+    }
+
+    /// Returns `value`, a part of it, or the answer of more validators than may be faulty.
+    async fn check_trusted_answer<T: DeserializeOwned + Eq>(
+        &self,
+        path: &str,
+        value: T,
+        is_prefix: PrefixTest<'_, T>,
+    ) -> Result<T, ClientError> {
+        match self.confirm_answer(path, &value, is_prefix).await {
+            Confirmation::Confirmed | Confirmation::Unavailable => return Ok(value),
+            Confirmation::Prefix(prefix) => return Ok(prefix),
+            Confirmation::Contradicted => {}
+        }
+        let reader = Self { trusted_validator: None, ..self.clone() };
+        match reader.collect_answers(path, is_prefix, Instant::now() + self.timeout).await? {
+            Agreement::Reached(answer) => answer.map_err(ClientError::Refused),
+            // Otherwise one faulty validator could deny the heights that only the trusted one keeps.
+            Agreement::Pruned { .. } => Ok(value),
         }
     }
 

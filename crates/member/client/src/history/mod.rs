@@ -1,7 +1,7 @@
 //! Feeds, statements and past balances that depend on no single other member's validator.
 //!
 //! A feed page and a table of all accounts carry a proof. Any other answer is accepted from the
-//! caller's own validator, or from more validators than may be faulty.
+//! caller's own validator unless others contradict it, or from more validators than may be faulty.
 
 mod agreement;
 mod feed;
@@ -13,6 +13,7 @@ mod period;
 mod prefix;
 mod search;
 mod tally;
+mod witness;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -47,7 +48,8 @@ pub struct HistoryReader {
 }
 
 impl HistoryReader {
-    /// `trusted_validator` is the caller's own, whose answers need no confirmation. `timeout`
+    /// `trusted_validator` is the caller's own, whose answers need only one confirmation, or none if
+    /// no other validator has them. `timeout`
     /// applies to each step of a read, after the query's `wait_ms`.
     pub fn new(
         client: &Client,

@@ -1,5 +1,5 @@
-//! Proves the matches of a search by reference. The trusted validator only names their heights, so it can
-//! omit a match, but neither forge nor alter one.
+//! Proves the matches of a search by reference. The trusted validator only names their heights, so even
+//! without a witness it can neither forge nor alter one.
 
 use std::collections::BTreeSet;
 

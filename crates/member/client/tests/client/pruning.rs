@@ -185,7 +185,8 @@ async fn trusted_validator_that_is_behind_does_not_make_an_account_unknown() {
 }
 
 #[tokio::test]
-async fn statement_goes_to_other_validators_only_if_the_trusted_one_misses_its_health_check() {
+async fn statement_goes_to_several_other_validators_only_if_the_trusted_one_misses_its_health_check()
+ {
     for is_alive in [true, false] {
         let (ledger, ..) = start_ledger([Behaviour::Honest; 4]).await;
         let (mut urls, other_calls) = (Vec::new(), Arc::new(AtomicUsize::new(0)));
@@ -216,7 +217,9 @@ async fn statement_goes_to_other_validators_only_if_the_trusted_one_misses_its_h
             reader.read_statement(AccountId(1), query),
         );
         read.await.unwrap().unwrap();
-        assert_eq!(other_calls.load(Ordering::Relaxed) == 0, is_alive);
+        // One confirms the answer of the trusted validator, but it takes two to replace that.
+        let call_count = other_calls.load(Ordering::Relaxed);
+        assert!(if is_alive { call_count == 1 } else { call_count >= 2 }, "{call_count}");
     }
 }
 

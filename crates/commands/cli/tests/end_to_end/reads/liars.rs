@@ -157,7 +157,7 @@ fn one_lying_validator_changes_no_read_but_the_unproved_ones_of_its_own_member()
 }
 
 #[test]
-fn own_validator_omits_a_match_of_a_search_but_alters_none() {
+fn own_validator_without_a_witness_omits_a_match_of_a_search_but_alters_none() {
     let (_machine, workspace) = (lock_machine(), Workspace::new());
     let devnet = workspace.start_devnet("--accounts 8");
     (0..3).for_each(|_| _ = pay_reference(&workspace));
@@ -171,11 +171,12 @@ fn own_validator_omits_a_match_of_a_search_but_alters_none() {
     wait_until("the validator has all three", || list_matches().len() == 3);
     let expected = list_matches();
     *validator.lie.lock() = Lie::OnlyJson;
+    assert_eq!(list_matches(), expected);
+    devnet.kill_validators(&[1, 2, 3]);
     assert_eq!(list_matches(), expected[..2]);
 }
 
 #[test]
-#[ignore = "known failure: the own validator alters a past balance, and omits a match of a search"]
 fn own_validator_changes_no_statement_past_balance_or_search() {
     let (_machine, workspace) = (lock_machine(), Workspace::new());
     let devnet = workspace.start_devnet("--accounts 8");
@@ -190,11 +191,22 @@ fn own_validator_changes_no_statement_past_balance_or_search() {
         |read: &String| workspace.run_command(&format!("{read} {profile} --timeout 120"));
     let expected = reads.each_ref().map(|read| run_read(read).stdout);
     *validator.lie.lock() = Lie::OnlyJson;
-    let wrong_reads = reads.iter().zip(expected).filter(|(read, expected)| {
-        let output = run_read(read);
-        output.code == 0 && output.stdout != *expected
-    });
-    assert_eq!(Vec::from_iter(wrong_reads.map(|(read, _)| read)), [""; 0]);
+    assert_eq!(reads.each_ref().map(|read| run_read(read).stdout), expected);
+}
+
+#[test]
+#[ignore = "known failure: without a witness, the own validator omits a match of a search"]
+fn own_validator_changes_no_search_while_the_others_are_down() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let devnet = workspace.start_devnet("--accounts 8");
+    pay_reference(&workspace);
+    let (validator, profile) = LyingValidator::start(&workspace, &devnet, 0);
+    let search = || workspace.run_command(&format!("feed --reference 7 {profile} --timeout 120"));
+    wait_until("the validator has the match", || search().stdout.contains("amount"));
+    *validator.lie.lock() = Lie::OnlyJson;
+    devnet.kill_validators(&[1, 2, 3]);
+    let output = search();
+    assert!(output.code != 0 || output.stdout.contains("amount"), "{}", output.stdout);
 }
 
 #[test]
