@@ -5,6 +5,7 @@
 
 use std::path::{Path, PathBuf};
 
+use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 use silverbrook_cli_support::error::{InputContext, InputError, ensure_input};
 use silverbrook_cli_support::files::{read_json, write_json};
@@ -20,7 +21,7 @@ pub(crate) struct NewIndexes {
     first_index: u16,
     /// The text of the ledger's [`Timeline`](silverbrook_types::Timeline).
     timeline: String,
-    /// Whether the proposer gave `--reuse-index`.
+    /// Whether the proposer gave `--reuse-index`, or has the discarded seals that gave these members these indexes.
     pub allows_reuse: bool,
 }
 
@@ -63,14 +64,23 @@ impl ApprovedNumbers {
         Ok(record.with_input_context(context)?.unwrap_or_default())
     }
 
-    /// Fails if `change` gives a member an index that this member has approved only for others before a restart.
+    /// Fails if `change` gives a member an index that this member has approved for another before a restart.
     pub fn check_admissions(&self, change: &ChangeFile) -> Result<(), InputError> {
         let allows_reuse = change.new_indexes.as_ref().is_some_and(|indexes| indexes.allows_reuse);
         for new in list_admissions(change).iter().filter(|_| !allows_reuse) {
             let earlier = (self.admissions.iter())
-                .rfind(|known| known.index == new.index && known.timeline != new.timeline);
-            if let Some(earlier) = earlier {
-                check_same_member(new.index, &new.name, &earlier.name)?;
+                .filter(|known| known.index == new.index && known.timeline != new.timeline);
+            match &earlier.map(|known| &known.name).unique().collect_vec()[..] {
+                [] => {}
+                [earlier] => check_same_member(new.index, &new.name, earlier)?,
+                names => {
+                    return Err(InputError(format!(
+                        "before a restart, each of {names:?} was approved for the index {}, and a repeated grant \
+                         must reach the one that got it. Propose that one from the profile that applied its \
+                         admission, or with --reuse-index",
+                        new.index
+                    )));
+                }
             }
         }
         Ok(())

@@ -60,8 +60,9 @@ pub(crate) fn record_chain(directory: &Path, epochs: &EpochHistory) {
 }
 
 /// Fails if `actions` give an index to a new member that a discarded admission had given to another. A
-/// repeated grant to that index would reach the wrong member.
-pub(crate) fn check_new_indexes(session: &Session, actions: &[Action]) -> Result<(), InputError> {
+/// repeated grant to that index would reach the wrong member. Returns whether each had its index before.
+pub(crate) fn check_new_indexes(session: &Session, actions: &[Action]) -> Result<bool, InputError> {
+    let mut are_readmitted = true;
     let epochs = session.client.epochs();
     let new_members = actions.iter().filter_map(|action| match action {
         Action::AddMember(member) => Some(&member.name),
@@ -84,8 +85,10 @@ pub(crate) fn check_new_indexes(session: &Session, actions: &[Action]) -> Result
             let earlier = latest.descriptor.get_member(member).map_or(name, |record| &record.name);
             check_same_member(member, name, earlier)?;
         }
+        are_readmitted &=
+            chains.iter().any(|chain| chain.get_latest().descriptor.members.len() > index);
     }
-    Ok(())
+    Ok(are_readmitted)
 }
 
 /// The records and epoch caches in `directories`. `ledger` is any chain of the ledger.

@@ -80,6 +80,7 @@ impl Submitter {
     ) -> Result<Option<Resolution>> {
         let state = &self.state;
         state.check_signer()?;
+        state.signer.check_status()?;
         self.check_rules(&submission.call)?;
         let checked = state.view.borrow().cursor;
         if let Some(refusal @ Resolution::Refused(..)) = state.find_refusal(submission, checked)? {

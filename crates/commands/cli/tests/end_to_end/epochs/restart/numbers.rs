@@ -325,6 +325,63 @@ fn discarded_index_is_not_reused_by_a_proposer_without_its_record() {
 }
 
 #[test]
+fn index_that_was_approved_for_two_members_goes_only_to_the_admitted_one() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let (mut devnet, _) = start_with_backup(&workspace);
+    let root = devnet.get_genesis_root().to_owned();
+    let format_admission = |name: &str| {
+        format!("change propose --cluster net --output {name}.json --add-member {name}/member.json")
+    };
+    workspace.expect_json(
+        0,
+        &format!("change join --dir net/validator-4 --name market --genesis-root {root}"),
+    );
+    workspace.expect_json(
+        0,
+        &format!("change join --dir stranger --name stranger --genesis-root {root}"),
+    );
+    workspace.expect_json(0, &format_admission("stranger"));
+    apply_change(&workspace, "--add-member net/validator-4/member.json");
+    for index in 0..4 {
+        let key = format!("--admin-key net/validator-{index}/admin.key");
+        workspace.expect_json(0, &format!("change approve stranger.json {key} --output own.json"));
+    }
+    lose_later_heights(&workspace, &devnet);
+    propose_restart(&workspace, 0);
+    complete_restart(&workspace, &mut devnet, CONSENT);
+    submit_transfer(&workspace, 0, "");
+
+    let readmission =
+        "change propose --cluster net --output again.json --add-member net/validator-4/member.json";
+    workspace.expect_json(0, readmission);
+    std::fs::remove_file(workspace.get_path(&format!("net/validator-4/key-changes-{root:.16}")))
+        .unwrap();
+    workspace.expect_error(2, &format_admission("stranger"), "--reuse-index");
+}
+
+#[test]
+#[ignore = "known failure: the repeated creation no longer renews, so its grant has another id"]
+fn repeated_keys_end_a_mandate_that_a_discarded_creation_had_renewed() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let (mut devnet, _) = start_with_backup(&workspace);
+    let id = give_grant(&workspace, 1, false);
+    replace_backup(&workspace);
+    let terms = format!("--account 1 --grantee 0 {}", format_expiry(90));
+    let renewal = format!("grant create {CLUSTER} {terms} --key renew");
+    let end = format!("grant end {CLUSTER} --member 1 --grant-id {id} --key end");
+    assert_eq!(workspace.expect_json(0, &renewal)["grant_id"], id);
+    workspace.expect_json(0, &end);
+    lose_later_heights(&workspace, &devnet);
+    propose_restart(&workspace, 0);
+    complete_restart(&workspace, &mut devnet, CONSENT);
+    submit_transfer(&workspace, 0, "");
+
+    [renewal, end].iter().for_each(|command| drop(workspace.run_command(command)));
+    let list = workspace.expect_json(0, &format!("grant list {CLUSTER} --member 0 --role grantee"));
+    assert_eq!(list["grants"], json!([]));
+}
+
+#[test]
 fn approver_of_a_restart_remembers_the_admission_that_it_discards() {
     let (_machine, workspace) = (lock_machine(), Workspace::new());
     let (mut devnet, _) = start_with_backup(&workspace);

@@ -1,0 +1,9 @@
+# A gateway's dry run predicted the payment of a member that was absent from a restart
+
+**Found by** a model-made tester. The dry run said `would_apply`, and validators refused the call (rule D11).
+
+**Cause.** Only the commands' dry runs checked that rule.
+
+**Fix.** The gateway's does too. A call itself is still sent, and ends as `result_pending` or expired, because the gateway's copy of the restart may lack an approval that its validator has.
+
+**Test.** None in the project. The tester's script was run again.
