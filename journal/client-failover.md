@@ -114,6 +114,15 @@ With junk proofs, 3 of 48 runs still have a request of over 3 s.
 ### On real processes
 
 16 validators shared 4 cores of a busy machine, at 240 transfers a second. Four lost their links to the other twelve for 26 s, while clients still reached them. The old and the new client sent for those four members at the same time.
-From 5 s after the onset, the old one's p99 exceeded that of the other members by over 250 ms in 2, 6, 4 and 9 seconds of four runs, and the new one's in none. In the first run, the starved ledger stalled after 17 s.
+From 5 s after the onset, the old one's p99 exceeded that of the other members by over 250 ms in 2, 6, 4 and 8 seconds of four runs, and the new one's in none. In the first run, the starved ledger stalled after 17 s.
 
 Both clients followed the other members when the four were killed, stopped, unreachable or wiped, and when the clients were cut off with them. So the wiped site's delay was not reproduced at this size, where a wiped validator catches up within seconds.
+
+### A validator that stalls after its trial
+
+On 100 real validators at 2896143a, a cut-off site's members had a p99 of 290 to 340 ms from 5 s after the onset. After a wipe, 7 of 25 members still had one pause in their heights, of up to 0.7 s,
+1 to 6 s after their validator was ready and while it still fetched old history. Those validators had spent 1.4 to 4.4 s on look-ups of requests.
+The likely cause, from reading: until the request filter is refilled, a look-up indexes the heights that have just arrived, on the admission thread.
+
+Forwarding before the look-up would remove that, but a saved request could then get the replica's refusal instead of its receipt. It was not built.
+Instead, for 10 s after a return, the secondary gets each request too, as it does for a starved validator. That covers any pause of a validator that has just come back. The simulator's clients do not model these copies.

@@ -294,6 +294,7 @@ impl Route {
     /// The `own` validator of [`Self::claim_failback`] has passed its trial.
     pub(crate) fn return_to_own(&self, own: ValidatorIndex, suspensions: &Suspensions) {
         suspensions.entries.write()[own.as_usize()].take_if(|(fault, _)| *fault == Fault::Silent);
+        self.secondary.record_return();
         *self.cursor.lock() = 0;
         let mut failback = self.failback.lock();
         (failback.check_at, failback.returned_at) = (None, Some(Instant::now()));

@@ -44,6 +44,12 @@ impl RouteSecondary {
         }
     }
 
+    pub(crate) fn record_return(&self) {
+        if let Some((secondary, origin)) = &mut *self.0.lock() {
+            secondary.record_return(origin.elapsed());
+        }
+    }
+
     fn needs_request(&self, delay: FinalityDelay, entry: &BacklogEntry) -> bool {
         let has_lag = self.0.lock().as_ref().is_some_and(|(secondary, origin)| {
             secondary.needs_request(origin.elapsed(), delay, entry.count_operations())

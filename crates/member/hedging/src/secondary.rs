@@ -5,8 +5,8 @@
 //! that is often slower than the first receipt is replaced, which ends at a nearby, correct one.
 //!
 //! A starved validator also forwards late. So while the secondary's receipts are far ahead of those of
-//! the *entry* validator, which gets the requests, the call carries the request too. That ends when
-//! the ledger is late.
+//! the *entry* validator, which gets the requests, the call carries the request too. It also does
+//! just after a return to the own validator. Both end when the ledger is late.
 
 use std::time::Duration;
 
@@ -29,6 +29,9 @@ const MAX_MIN_TENURE: Duration = Duration::from_secs(10);
 /// An entry validator that lags by more counts as starved for `STARVATION_PERIOD`.
 const MAX_ENTRY_LAG: Duration = Duration::from_millis(120);
 const STARVATION_PERIOD: Duration = Duration::from_secs(5);
+/// An own validator counts as starved for this long after the client has returned to it. It may still
+/// be fetching and indexing history, which can stop its admission for a second.
+const PROBATION_PERIOD: Duration = Duration::from_secs(10);
 
 /// Each `now` is the time since any fixed instant.
 #[derive(Clone, Debug, Default)]
@@ -77,8 +80,13 @@ impl<V: Copy + Eq> Secondary<V> {
     /// `lag` is the time from the secondary's receipt to that of the only validator that got the request.
     pub fn record_entry_lag(&mut self, now: Duration, lag: Duration) {
         if lag > MAX_ENTRY_LAG {
-            self.entry_starved_until = now + STARVATION_PERIOD;
+            self.entry_starved_until = self.entry_starved_until.max(now + STARVATION_PERIOD);
         }
+    }
+
+    /// The client has returned to its own validator.
+    pub fn record_return(&mut self, now: Duration) {
+        self.entry_starved_until = now + PROBATION_PERIOD;
     }
 
     /// Whether a new request that is behind no backlog of its member goes to the secondary too.

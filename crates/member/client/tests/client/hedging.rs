@@ -61,6 +61,23 @@ async fn secondary_gets_the_request_too_while_the_own_validator_lags() {
 }
 
 #[tokio::test]
+async fn secondary_gets_the_request_too_just_after_a_return_to_the_own_validator() {
+    let (ledger, client, signer) = start_ledger([NotReady, Honest, Honest, Honest]).await;
+    submit_transfer(&client, &signer).await;
+    ledger.records.lock().behaviours[0] = Honest;
+    // A trial call is a copy too, but only one in 2 s.
+    let (start, mut consecutive_count) = (Instant::now(), 0);
+    while consecutive_count < 3 {
+        assert!(start.elapsed() < TIMEOUT, "no requests went to two validators");
+        ledger.records.lock().submissions.clear();
+        submit_transfer(&client, &signer).await;
+        sleep(Duration::from_millis(100)).await;
+        let is_copied = ledger.count_submissions(0) > 0 && count_all_submissions(&ledger) > 1;
+        consecutive_count = if is_copied { consecutive_count + 1 } else { 0 };
+    }
+}
+
+#[tokio::test]
 async fn false_receipt_of_the_secondary_is_ignored_and_it_is_replaced() {
     let (ledger, client, signer) =
         start_ledger([Backlogged, AltersValue, AltersValue, Honest]).await;
