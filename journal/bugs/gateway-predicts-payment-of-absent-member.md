@@ -6,4 +6,4 @@
 
 **Fix.** The gateway's does too. A call itself is still sent, and ends as `result_pending` or expired, because the gateway's copy of the restart may lack an approval that its validator has.
 
-**Test.** None in the project. The tester's script was run again.
+**Test.** `key_that_an_absent_member_revoked_does_not_pay_after_a_restart`.

@@ -15,7 +15,7 @@ use crate::epochs::restart_key_changes::{CONSENT, lose_later_heights, propose_wi
 use crate::epochs::{
     CLUSTER, apply_change, audit_ledger, create_profile, rotate_key, submit_transfer,
 };
-use crate::gateway::{CREATE, start_gateway};
+use crate::gateway::{CREATE, connect_caller, start_gateway};
 use crate::harness::{Workspace, lock_machine};
 
 fn replace_backup(workspace: &Workspace) {
@@ -286,6 +286,13 @@ fn key_that_an_absent_member_revoked_does_not_pay_after_a_restart() {
     let theft = workspace.run_command(transfer);
     assert_ne!(theft.code, 0, "{}", theft.stdout);
     assert!(theft.stderr.contains("rotate-key --key transfer"), "{}", theft.stderr);
+    let flags = "--member 3 --data-dir data --token-file token";
+    let gateway = workspace.start_command(&format!("gateway --cluster net {flags} {CREATE}"));
+    let caller = connect_caller(&workspace, &gateway);
+    caller.wait_until_ready();
+    let body = json!({ "transfers": [{ "from": 3, "to": 4, "amount": "1" }] });
+    let prediction = caller.post_once("/v1/transfers/dry-run", "unused", body);
+    assert!(prediction.to_string().contains("rotate-key --key transfer"), "{prediction}");
     rotate_key(&workspace, 3, "transfer");
     submit_transfer(&workspace, 3, "");
 }
