@@ -22,6 +22,9 @@ const SCHEMA: Schema = Schema {
     generated: &["offset_ms", "source_line", "reason", "source_run"],
 };
 
+/// Follows an id that may be truncated in a file of rejected rows.
+pub(crate) const TRUNCATED_ID_SUFFIX: &str = " (may be truncated)";
+
 /// Has no two payments with one id. It has at least one row, unless it stands for a call without transfers.
 #[derive(Default)]
 pub struct PaymentFile {
@@ -51,7 +54,7 @@ pub struct PaymentRow {
     pub transfer: Transfer,
     pub reference: Reference,
     pub id: Option<Box<str>>,
-    /// The file ends in `id`, without a line ending.
+    /// The file ends in `id` without a line ending, or has the rejected rows of such a file.
     pub(crate) may_have_truncated_id: bool,
 }
 
@@ -123,8 +126,8 @@ impl PaymentFile {
         let origin = first_origin.flatten();
         if let Some(row) = find_total_row(&rows).filter(|_| !has_totals && origin.is_none()) {
             return Err(format!(
-                "line {}: `from`, `to` and `amount` are the sums of the other rows, so this may be a total \
-                 row; delete it, or give the expected total or number of rows if it is a payment",
+                "line {}: `from`, `to` and `amount` are the sums of other rows, so this may be a total \
+                 row; delete all such rows, or give the expected total or number of rows if it is a payment",
                 row.line_number
             ));
         }
@@ -332,31 +335,64 @@ fn parse_row(row: &Row, has_control_total: bool) -> Result<PaymentRow, String> {
         linked: row.parse_flag("linked")?,
     };
     let reference = parse_reference(row.get_text("reference"))?;
-    let id = Some(parse_text_cell(row.get_text("id"))).filter(|id| !id.is_empty()).map(Box::from);
-    let (line_number, may_have_truncated_id) = (row.line_number, row.is_unterminated("id"));
+    let (line_number, text) = (row.line_number, parse_text_cell(row.get_text("id")));
+    let marked_id = text.strip_suffix(TRUNCATED_ID_SUFFIX);
+    let id = Some(marked_id.unwrap_or(&text)).filter(|id| !id.is_empty()).map(Box::from);
+    let may_have_truncated_id = marked_id.is_some() || row.is_unterminated("id");
     Ok(PaymentRow { line_number, transfer, reference, id, may_have_truncated_id })
 }
 
-/// The row whose accounts and amount are the sums of at least two others, as when a spreadsheet has summed every
-/// column of numbers. A reference or id that differs from another row's only in its digits is no label of a total.
+/// A row whose accounts and amount are the sums of at least two others, as when a spreadsheet has summed every column
+/// of numbers. A reference or id that differs from a payment's only in its digits is no label of a total.
 fn find_total_row(rows: &[PaymentRow]) -> Option<&PaymentRow> {
-    let list_numbers = |&PaymentRow { transfer: Transfer { from, to, amount, .. }, .. }| {
-        [u128::from(from.0), u128::from(to.0), u128::from(amount.0)]
-    };
     let list_labels = |row: &PaymentRow| {
         let texts = [&row.reference.to_string(), row.id.as_deref().unwrap_or_default()];
         texts.map(|text| text.replace(|it: char| !it.is_alphabetic(), ""))
     };
-    let sums = (rows.iter().map(list_numbers))
-        .fold([0; 3], |sums, numbers| std::array::from_fn(|index| sums[index] + numbers[index]));
-    let row = rows.iter().find(|row| list_numbers(row).map(|number| 2 * number) == sums)?;
-    let labels = list_labels(row);
-    let is_similar = |other: &PaymentRow| {
-        other.line_number != row.line_number
-            && std::iter::zip(&labels, list_labels(other)).any(|(a, b)| *a == b && !b.is_empty())
+    let select_unlabelled = |totals: Vec<usize>| {
+        let total = &rows[*totals.last()?];
+        let labels = list_labels(total);
+        let is_similar = |(index, other): (usize, &PaymentRow)| {
+            totals.binary_search(&index).is_err()
+                && std::iter::zip(&labels, list_labels(other))
+                    .any(|(a, b)| *a == b && !b.is_empty())
+        };
+        (total.transfer.amount > Amount(0) && !rows.iter().enumerate().any(is_similar))
+            .then_some(total)
     };
-    (rows.len() > 2 && row.transfer.amount > Amount(0) && !rows.iter().any(is_similar))
-        .then_some(row)
+    let sums = rows.iter().fold([0; 3], add_numbers);
+    let half = rows.iter().position(|row| add_numbers(add_numbers([0; 3], row), row) == sums);
+    select_unlabelled(Vec::from_iter(half.filter(|_| rows.len() > 2)))
+        .or_else(|| select_unlabelled(list_subtotals(rows)))
+}
+
+/// The indices of the rows that sum the rows since the last such row, or all earlier payments. Empty unless the file
+/// ends with one, since its first rows often have small numbers that add up by chance.
+fn list_subtotals(rows: &[PaymentRow]) -> Vec<usize> {
+    let (mut totals, mut has_sum) = (Vec::new(), false);
+    // The sums and the number of the payments since the last total, and of all.
+    let mut groups = [([0; 3], 0); 2];
+    for (index, row) in rows.iter().enumerate() {
+        match groups.iter().find(|(sums, _)| *sums == add_numbers([0; 3], row)) {
+            Some(&(_, row_count)) => {
+                totals.push(index);
+                (has_sum, groups[0]) = (has_sum || row_count > 1, ([0; 3], 0));
+            }
+            None => groups = groups.map(|(sums, count)| (add_numbers(sums, row), count + 1)),
+        }
+    }
+    if has_sum && groups[0].1 == 0 { totals } else { Vec::new() }
+}
+
+fn add_numbers(
+    [from, to, amount]: [u128; 3],
+    PaymentRow { transfer, .. }: &PaymentRow,
+) -> [u128; 3] {
+    [
+        from + u128::from(transfer.from.0),
+        to + u128::from(transfer.to.0),
+        amount + u128::from(transfer.amount.0),
+    ]
 }
 
 fn parse_origin(row: &Row) -> Result<Option<Origin>, String> {
@@ -465,6 +501,9 @@ mod tests {
             ("0,3,5,INV-1\n1,4,7,INV-2\n1,7,12,INV-3", false),
             ("0,3,5,\n1,4,7,\n0,7,12,", false),
             ("0,3,5,\n0,3,5,", false),
+            ("0,1,1,\n0,2,2,\n0,3,3,\n0,4,4,", false),
+            ("0,1,2,A\n0,2,6,B\n0,3,8,Total\n0,3,8,Total", true),
+            ("0,1,1,A\n0,2,2,B\n0,3,3,Sum\n0,5,5,C\n0,5,5,Sum\n0,8,8,Total", true),
         ] {
             let text = format!("from,to,amount,reference\n{rows}\n");
             let error = parse_file(&text, None).err();

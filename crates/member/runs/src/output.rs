@@ -5,6 +5,7 @@ use std::io::Write;
 use silverbrook_api::write_rows;
 use silverbrook_types::{LedgerClock, Outcome, TimelineHeight, format_cell};
 
+use crate::file::TRUNCATED_ID_SUFFIX;
 use crate::{LedgerTime, PaymentFile, RowState, RunResult, explain_rejection, format_time};
 
 pub const REJECTED_COLUMNS: [&str; 9] =
@@ -95,10 +96,14 @@ impl PaymentFile {
                 true => format!("{POSSIBLE_DUPLICATE}: {HELD_REASON}"),
                 false => row.describe_rejection(get_outcome(row_index)?)?,
             };
-            let id = match run {
-                Some(run) => format_cell(&payment.format_id(row, run.keys[payment_index], is_held)),
-                None => format_cell(row.id.as_deref().unwrap_or_default()),
+            let mut id = match run {
+                Some(run) => payment.format_id(row, run.keys[payment_index], is_held),
+                None => row.id.as_deref().unwrap_or_default().to_owned(),
             };
+            if row.may_have_truncated_id && payment.get_row_id(row_index).is_some() {
+                id.push_str(TRUNCATED_ID_SUFFIX);
+            }
+            let id = format_cell(&id);
             Some((row.format_cells(), row.line_number, reason, id, &origin))
         });
         write_rows(output, &REJECTED_COLUMNS, rejections)

@@ -153,3 +153,13 @@ async fn row_whose_id_was_truncated_is_not_paid_again_under_a_new_name() {
     _ = host.submit_file("b --skip-paid", text).await;
     assert_eq!(host.ledger.get_balance(3), 900);
 }
+
+#[tokio::test(start_paused = true)]
+async fn truncated_id_stays_not_strict_in_the_file_of_rejected_rows() {
+    let (host, text) = (Host::new(), "from,to,amount,id\n2,3,900,rent_4711\n");
+    let (_, rejected) = host.submit_file("a", text.strip_suffix("11\n").unwrap()).await.unwrap();
+    host.pay_with_key(2, 1800, "");
+    assert_eq!(host.submit_file("", &rejected).await.unwrap().0, 1);
+    host.submit_file("b --skip-paid", text).await.unwrap();
+    assert_eq!(host.ledger.get_balance(3), 900);
+}

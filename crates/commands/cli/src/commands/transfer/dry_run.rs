@@ -1,6 +1,6 @@
 //! The checks of a payment that a dry run makes too, and the prediction of `transfer`.
 
-use anyhow::{anyhow, ensure};
+use anyhow::{anyhow, bail, ensure};
 use serde_json::{Value, json};
 use silverbrook_client::{
     PredictedTransfer, Prediction, RequestSigner, Rfc3339Time, get_unix_time_ms,
@@ -10,7 +10,7 @@ use silverbrook_submitter::ZeroLegs;
 use silverbrook_types::{Call, Height, Outcome};
 
 use super::SubmissionArguments;
-use crate::error::InputContext;
+use crate::error::{InputContext, InputError};
 use crate::files::print_json;
 use crate::paying::{PaymentContext, convert_error};
 use crate::session::Session;
@@ -39,6 +39,11 @@ pub(super) async fn print_prediction(
     signer.check_rules(&call).with_input_context("cannot sign")?;
     let operations =
         signer.check_operations(call.operations.clone()).with_input_context("cannot sign")?;
+    if submission.find_saved_record(session, signer).await?.is_some() {
+        bail!(InputError(
+            "--key has a saved result, which this command prints without --dry-run".into()
+        ));
+    }
     let PaymentContext { ledger, index, .. } = &PaymentContext::open(session, signer, timeout)?;
     let options = &submission.create_options();
     let mut checker = CallChecker { ledger, index, call: &call, options, turn: Turn::default() };

@@ -68,7 +68,7 @@ pub struct Arguments {
     #[arg(long, value_name = "FROM:TO:AMOUNT[:GRANT_ID]", value_parser = parse_link)]
     link: Vec<Leg>,
     /// Send nothing, and name every transfer that would fail at the current balances
-    #[arg(long, conflicts_with_all = ["key", "receipt"])]
+    #[arg(long, conflicts_with = "receipt")]
     dry_run: bool,
     #[command(flatten)]
     submission: SubmissionArguments,

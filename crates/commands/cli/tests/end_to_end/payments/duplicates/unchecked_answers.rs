@@ -45,3 +45,14 @@ fn dry_run_does_not_predict_a_transfer_that_is_refused_as_a_duplicate() {
     workspace.expect_error(2, transfer, "resembles an earlier payment");
     workspace.expect_error(2, &format!("{transfer} --dry-run"), "resembles an earlier payment");
 }
+
+#[test]
+fn dry_run_with_a_key_predicts_the_transfer_with_that_key() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let _devnet = start_devnet(&workspace);
+    let transfer = "transfer --cluster net --from 0 --to 1 --amount 650 --reference Rent --key";
+    workspace.expect_json(0, &format!("{transfer} january"));
+    workspace.expect_error(2, &format!("{transfer} january --dry-run"), "has a saved result");
+    workspace.expect_json(0, &format!("{transfer} february --dry-run"));
+    assert_eq!(workspace.expect_json(0, &format!("{transfer} february"))["saved_earlier"], false);
+}

@@ -1,0 +1,9 @@
+# Subtotals that summed the accounts were paid
+
+**Found** by a model-made tester of [the fix for total rows](total-row-with-summed-accounts-is-paid.md). Two subtotals and a total were all paid.
+
+**Cause.** That fix looked for one row with half of the file's sums.
+
+**Fix.** The file is also read as groups with subtotals, and refused if it ends in one, or in their total.
+
+**Test:** `row_with_the_sums_of_the_others_is_refused_unless_it_is_shown_to_be_a_payment`.
