@@ -154,7 +154,9 @@ impl LeaderQueue {
 
     /// Rule R1: the window for a validator that has asked for a larger one, if there is room.
     pub fn grant_credit(&mut self, now: Time) -> Option<usize> {
-        self.credits.grant_credit(now, self.operation_count)
+        // The accounts also have what awaits its signature check.
+        let queued_cost = self.senders.iter().flatten().map(|sender| sender.queued_cost).sum();
+        self.credits.grant_credit(now, queued_cost)
     }
 
     /// Returns false if `sender` has exceeded what rule R1 lets an honest validator forward.

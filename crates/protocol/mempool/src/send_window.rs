@@ -36,10 +36,10 @@ pub struct CreditPool {
 }
 
 impl CreditPool {
-    /// `None` if the credit would not hold one full request. The leader has `queued_count` operations.
-    pub fn grant_credit(&mut self, now: Time, queued_count: usize) -> Option<usize> {
+    /// `None` if the credit would not hold one full request. The leader holds `queued_cost`.
+    pub fn grant_credit(&mut self, now: Time, queued_cost: usize) -> Option<usize> {
         let share_count = MIN_CREDIT_SHARE_COUNT + self.recent_count.get_sum(now) as usize;
-        let cost = TOTAL_INITIAL_COST.saturating_sub(queued_count) / share_count;
+        let cost = TOTAL_INITIAL_COST.saturating_sub(queued_cost) / share_count;
         (cost >= MAX_REQUEST_OPERATIONS).then(|| {
             self.recent_count.add_cost(now, 1);
             cost

@@ -42,6 +42,19 @@ fn cut_batch(
 }
 
 #[test]
+fn r1_small_requests_use_up_the_credit_before_and_after_their_check() {
+    let mut queue = create_queue();
+    for sender in 0..4 {
+        assert!(forward_requests(&mut queue, sender, 0..6500, 5));
+    }
+    assert_eq!(queue.grant_credit(NOW), None);
+    check_requests(&mut queue);
+    assert_eq!(queue.grant_credit(NOW), None);
+    cut_batch(&mut queue, &create_history(), 2000);
+    assert!(queue.grant_credit(NOW).is_some());
+}
+
+#[test]
 fn r2_flows_get_equal_cost_and_an_idle_one_saves_up_nothing() {
     let mut queue = FairQueue::default();
     (0..6).for_each(|item| _ = queue.push('a', 10, item));
