@@ -1,4 +1,4 @@
-//! Decides when a client calls further validators for a request. The client library and the
+//! Decides when a client sends a request, and when it calls further validators. The client library and the
 //! simulator's clients share these rules.
 //!
 //! Invariants: nothing here does I/O or reads a clock, and nothing here affects a request's result.
@@ -8,6 +8,7 @@ mod copy_budget;
 mod delays;
 mod omission;
 mod secondary;
+mod window;
 
 pub use copy_budget::CopyBudget;
 pub use delays::{
@@ -16,3 +17,4 @@ pub use delays::{
 };
 pub use omission::{MIN_POLL_INTERVAL, OmissionAction, OmissionDetector};
 pub use secondary::Secondary;
+pub use window::WindowUsage;

@@ -182,8 +182,7 @@ impl Simulation<'_> {
         let request = &self.clients.requests[index];
         let client = &self.clients.members[request.key.member.as_usize()];
         let hedge_delay = client.finality_delay.get_hedge_delay();
-        if let Some(detector) =
-            OmissionDetector::new(request.created_ms, hedge_delay, operation_count)
+        if let Some(detector) = OmissionDetector::new(request.sent_ms, hedge_delay, operation_count)
         {
             self.schedule(0, Event::Hedging(index, HedgingEvent::CheckProgress(detector.into())));
         }

@@ -1,4 +1,4 @@
-//! The size of a send window and of its queue, without I/O.
+//! The size of a send window and of its queue.
 //!
 //! The window is what was saved in the last *period*, plus an allowance. The allowance is large for a
 //! burst or a stall, and small for a *standing backlog*, whose requests then take about one period.
@@ -9,7 +9,6 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use silverbrook_types::limits::{MAX_BATCH_OPERATIONS, MAX_REQUEST_OPERATIONS};
-use tokio::time::Instant;
 
 /// The window of a member that was idle: a second's worth at 65,000 operations a second.
 const BASE_COST: usize = 4 * MAX_BATCH_OPERATIONS;
@@ -31,37 +30,39 @@ const QUEUE_DURATION: Duration = Duration::from_secs(3);
 /// The share of the longest queue delay that applies to an overloaded member. It ends the queue that
 /// formed before the overload showed.
 const OVERLOAD_DELAY_PERCENT: u32 = 80;
-/// Requests that are saved within this time share an element of `Usage::saved`.
+/// Requests that are saved within this time share an element of `WindowUsage::saved`.
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(10);
 
-#[derive(Default)]
-pub(super) struct Usage {
+/// Each time is that since one origin. The default is for a sender without a queue.
+#[derive(Clone, Default)]
+pub struct WindowUsage {
     pub in_flight_cost: usize,
     pub queued_cost: usize,
     /// The time and the cost of the recently saved requests, oldest first, and their sum.
-    saved: VecDeque<(Instant, usize)>,
+    saved: VecDeque<(Duration, usize)>,
     saved_cost: usize,
     period: Duration,
     /// Since when every completion has found more in flight than one period saves.
-    excess_since: Option<Instant>,
-    backlog_until: Option<Instant>,
+    excess_since: Option<Duration>,
+    backlog_until: Option<Duration>,
     /// Absent for a sender without a queue.
     slow_start: Option<SlowStart>,
     /// The time of the last saved request, and the service time then.
-    last_service: Option<(Instant, Duration)>,
+    last_service: Option<(Duration, Duration)>,
     /// A time at which a request was saved, and `queued_cost` then. The queue has not been empty since.
-    queue_sample: Option<(Instant, usize)>,
+    queue_sample: Option<(Duration, usize)>,
     is_overloaded: bool,
 }
 
 /// The allowance is what the ledger has shown that it saves in a period.
+#[derive(Clone)]
 struct SlowStart {
     initial_cost: usize,
     /// The highest `saved_cost` since the last standing backlog.
     peak_cost: usize,
 }
 
-impl Usage {
+impl WindowUsage {
     pub fn with_slow_start(member_count: usize) -> Self {
         let initial_cost =
             (TOTAL_INITIAL_COST / member_count).clamp(MIN_INITIAL_COST, MAX_INITIAL_COST);
@@ -69,11 +70,11 @@ impl Usage {
     }
 
     /// The last request may exceed the window.
-    pub fn has_capacity(&self, now: Instant) -> bool {
+    pub fn has_capacity(&self, now: Duration) -> bool {
         self.in_flight_cost < self.get_size(now)
     }
 
-    pub fn get_size(&self, now: Instant) -> usize {
+    pub fn get_size(&self, now: Duration) -> usize {
         let allowance = match &self.slow_start {
             _ if self.has_backlog(now) => self.get_backlog_allowance(),
             Some(start) => start.peak_cost.clamp(start.initial_cost, BASE_COST),
@@ -90,11 +91,16 @@ impl Usage {
     }
 
     pub fn limit_queue_delay(&self, max_delay: Duration) -> Duration {
-        if self.is_overloaded { max_delay / 100 * OVERLOAD_DELAY_PERCENT } else { max_delay }
+        if self.is_overloaded { Self::get_overload_delay(max_delay) } else { max_delay }
+    }
+
+    /// The least result of [`Self::limit_queue_delay`].
+    pub fn get_overload_delay(max_delay: Duration) -> Duration {
+        max_delay / 100 * OVERLOAD_DELAY_PERCENT
     }
 
     /// A clock that runs while the ledger saves the member's operations. An outage stops it.
-    pub fn get_service_time(&self, now: Instant) -> Duration {
+    pub fn get_service_time(&self, now: Duration) -> Duration {
         (self.last_service)
             .map_or(Duration::ZERO, |(saved_at, time)| time + (now - saved_at).min(DETECTION_DELAY))
     }
@@ -109,7 +115,7 @@ impl Usage {
     /// `latency` is the ledger's expected one.
     pub fn record_completed(
         &mut self,
-        now: Instant,
+        now: Duration,
         latency: Duration,
         cost: usize,
         is_saved: bool,
@@ -146,11 +152,11 @@ impl Usage {
     }
 
     /// Call it before `last_service` moves, so that growth during an outage does not count.
-    fn sample_queue(&mut self, now: Instant) {
+    fn sample_queue(&mut self, now: Duration) {
         if !self.is_served(now) {
             self.queue_sample = None;
         }
-        let is_due = |&mut (time, _): &mut (Instant, usize)| now - time >= DETECTION_DELAY;
+        let is_due = |&mut (time, _): &mut (Duration, usize)| now - time >= DETECTION_DELAY;
         if let Some((_, cost)) = self.queue_sample.take_if(is_due) {
             self.is_overloaded |= self.queued_cost > cost;
         }
@@ -159,7 +165,7 @@ impl Usage {
         }
     }
 
-    fn sum_saved_cost(&self, now: Instant) -> usize {
+    fn sum_saved_cost(&self, now: Duration) -> usize {
         let expired = self.saved.iter().take_while(|(time, _)| now - *time >= self.period);
         self.saved_cost - expired.map(|(_, cost)| cost).sum::<usize>()
     }
@@ -168,11 +174,11 @@ impl Usage {
         MAX_REQUEST_OPERATIONS * if self.slow_start.is_some() { 1 } else { 2 }
     }
 
-    fn has_backlog(&self, now: Instant) -> bool {
+    fn has_backlog(&self, now: Duration) -> bool {
         self.backlog_until.is_some_and(|until| now < until)
     }
 
-    fn is_served(&self, now: Instant) -> bool {
+    fn is_served(&self, now: Duration) -> bool {
         let timeout = self.period.max(DETECTION_DELAY);
         self.last_service.is_some_and(|(saved_at, _)| now - saved_at < timeout)
     }
@@ -199,13 +205,14 @@ mod tests {
     /// Runs a queue and a window for 30 s. Requests cost 5, and take at least `LATENCY`. The functions give
     /// the cost that arrives, and that the ledger can save, per second at a time in milliseconds.
     fn run_sender(get_rate: impl Fn(u64) -> usize, get_capacity: impl Fn(u64) -> usize) -> Summary {
-        let (mut usage, start) = (Usage::with_slow_start(100), Instant::now());
+        let (mut usage, start) = (WindowUsage::with_slow_start(100), Duration::ZERO);
         let (mut queued, mut in_flight) = (VecDeque::new(), VecDeque::new());
         let mut summary = Summary::default();
         for time_ms in (0..30_000).step_by(STEP.as_millis() as usize) {
             let now = start + Duration::from_millis(time_ms);
             for _ in 0..get_capacity(time_ms) / 500 {
-                let is_due = |&mut (_, sent_at): &mut (Instant, Instant)| now >= sent_at + LATENCY;
+                let is_due =
+                    |&mut (_, sent_at): &mut (Duration, Duration)| now >= sent_at + LATENCY;
                 if let Some((arrived_at, _)) = in_flight.pop_front_if(is_due) {
                     usage.record_completed(now, LATENCY * 3 / 2, 5, true);
                     summary.saved_delay = summary.saved_delay.max(now - arrived_at);
@@ -266,8 +273,8 @@ mod tests {
 
     #[test]
     fn only_recently_saved_operations_enlarge_the_window() {
-        let start = Instant::now();
-        let mut usage = Usage { in_flight_cost: BASE_COST + 2099, ..Usage::default() };
+        let start = Duration::ZERO;
+        let mut usage = WindowUsage { in_flight_cost: BASE_COST + 2099, ..WindowUsage::default() };
         usage.record_completed(start, LATENCY, 1000, false);
         usage.record_completed(start, LATENCY, 1000, true);
         assert!(usage.has_capacity(start));
@@ -278,7 +285,7 @@ mod tests {
 
     #[test]
     fn standing_backlog_shrinks_the_window_to_one_period_and_its_end_restores_it() {
-        let (mut usage, mut now) = (Usage::default(), Instant::now());
+        let (mut usage, mut now) = (WindowUsage::default(), Duration::ZERO);
         // The ledger saves 2 requests a second, and the member always has more.
         for step in 0..200 {
             while usage.has_capacity(now) {
@@ -293,7 +300,7 @@ mod tests {
 
     #[test]
     fn slow_start_allows_what_one_period_has_saved_until_a_backlog_shows_less() {
-        let (mut usage, mut now) = (Usage::with_slow_start(400), Instant::now());
+        let (mut usage, mut now) = (WindowUsage::with_slow_start(400), Duration::ZERO);
         let idle_time = DETECTION_DELAY * BACKLOG_DELAY_COUNT;
         assert_eq!(usage.get_size(now), MIN_INITIAL_COST);
         for (cost, expected) in [(40_000, 40_000), (10, 40_000), (99_000, BASE_COST)] {
@@ -312,7 +319,8 @@ mod tests {
 
     #[test]
     fn outage_adds_two_seconds_to_the_service_time() {
-        let (mut usage, start) = (Usage { in_flight_cost: 4, ..Usage::default() }, Instant::now());
+        let (mut usage, start) =
+            (WindowUsage { in_flight_cost: 4, ..WindowUsage::default() }, Duration::ZERO);
         for (second, is_saved, expected) in
             [(9, true, 0), (10, true, 1), (40, false, 3), (70, true, 3)]
         {
@@ -324,8 +332,8 @@ mod tests {
 
     #[test]
     fn stall_that_drains_within_a_period_keeps_the_window() {
-        let mut usage = Usage { in_flight_cost: 60 * REQUEST, ..Usage::default() };
-        let mut now = Instant::now() + Duration::from_secs(30);
+        let mut usage = WindowUsage { in_flight_cost: 60 * REQUEST, ..WindowUsage::default() };
+        let mut now = Duration::ZERO + Duration::from_secs(30);
         for _ in 0..60 {
             now += Duration::from_millis(50);
             usage.record_completed(now, LATENCY, REQUEST, true);

@@ -4,17 +4,15 @@
 //! that waits unsigned in the client costs the validators nothing, and only such an operation can be
 //! refused for good (journal/member-window.md).
 
-mod usage;
-
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use silverbrook_hedging::WindowUsage;
 use silverbrook_types::Operation;
 use silverbrook_types::limits::REQUEST_COST;
 use tokio::sync::{oneshot, watch};
 use tokio::time::{Instant, timeout};
 
-use self::usage::Usage;
 use crate::{Client, ClientError};
 
 /// The least time between two checks for what has waited too long.
@@ -30,11 +28,13 @@ const MAX_QUEUED_COST: usize = 1 << 20;
 #[derive(Clone)]
 pub struct SendWindow {
     client: Client,
+    /// Of the times in `state`.
+    origin: Instant,
     state: watch::Sender<State>,
 }
 
 struct State {
-    usage: Usage,
+    usage: WindowUsage,
     /// The requests in [`QueuedCost::wait_for_permit`], oldest first, each with its cost.
     waiters: VecDeque<(usize, oneshot::Sender<WindowPermit>)>,
 }
@@ -57,13 +57,13 @@ pub struct WindowPermit {
 impl SendWindow {
     /// For a sender without a queue, which refuses what exceeds the window.
     pub fn new(client: &Client) -> Self {
-        Self::from_usage(client, Usage::default())
+        Self::from_usage(client, WindowUsage::default())
     }
 
     /// For a sender that queues what exceeds the window. The window starts small, because an
     /// operation in flight can no longer be refused.
     pub fn with_slow_start(client: &Client) -> Self {
-        Self::from_usage(client, Usage::with_slow_start(client.committee().size()))
+        Self::from_usage(client, WindowUsage::with_slow_start(client.committee().size()))
     }
 
     /// Queues a request of `operations` that is not signed yet. It fails with [`ClientError::QueueFull`]
@@ -81,12 +81,12 @@ impl SendWindow {
     }
 
     pub fn has_capacity(&self) -> bool {
-        self.state.borrow().usage.has_capacity(Instant::now())
+        self.state.borrow().usage.has_capacity(self.origin.elapsed())
     }
 
     /// The cost that may be in flight.
     pub fn get_size(&self) -> usize {
-        self.state.borrow().usage.get_size(Instant::now())
+        self.state.borrow().usage.get_size(self.origin.elapsed())
     }
 
     /// The cost that may wait behind the window. `None` unless the ledger saves the member's
@@ -102,7 +102,7 @@ impl SendWindow {
     pub fn record_completed(&self, cost: usize, is_saved: bool) {
         let latency = self.client.get_expected_latency();
         self.state.send_modify(|state| {
-            state.usage.record_completed(Instant::now(), latency, cost, is_saved);
+            state.usage.record_completed(self.origin.elapsed(), latency, cost, is_saved);
         });
         self.grant_permits();
     }
@@ -119,7 +119,7 @@ impl SendWindow {
     pub(crate) fn enqueue_cost(&self, cost: usize) -> QueuedCost {
         let queued_at = self.update_state(|state| {
             state.usage.queued_cost += cost;
-            state.usage.get_service_time(Instant::now())
+            state.usage.get_service_time(self.origin.elapsed())
         });
         QueuedCost { window: self.clone(), cost, queued_at }
     }
@@ -129,7 +129,7 @@ impl SendWindow {
         &self,
         max_delay: Duration,
     ) -> impl Fn(&QueuedCost) -> Option<Duration> + use<> {
-        let (usage, now) = (&self.state.borrow().usage, Instant::now());
+        let (usage, now) = (&self.state.borrow().usage, self.origin.elapsed());
         let (service_time, max_delay) =
             (usage.get_service_time(now), usage.limit_queue_delay(max_delay));
         move |entry| max_delay.checked_sub(service_time.saturating_sub(entry.queued_at))
@@ -141,9 +141,9 @@ impl SendWindow {
         WindowPermit { window: self.clone(), cost, is_saved: false }
     }
 
-    fn from_usage(client: &Client, usage: Usage) -> Self {
+    fn from_usage(client: &Client, usage: WindowUsage) -> Self {
         let state = State { usage, waiters: VecDeque::new() };
-        Self { client: client.clone(), state: watch::Sender::new(state) }
+        Self { client: client.clone(), origin: Instant::now(), state: watch::Sender::new(state) }
     }
 
     /// For a change that frees no room.
@@ -157,7 +157,9 @@ impl SendWindow {
     }
 
     fn grant_permits(&self) {
-        while let Some((cost, sender)) = self.update_state(State::pop_waiter) {
+        while let Some((cost, sender)) =
+            self.update_state(|state| state.pop_waiter(self.origin.elapsed()))
+        {
             // Outside the lock, because a permit that nobody receives frees its room again.
             _ = sender.send(WindowPermit { window: self.clone(), cost, is_saved: false });
         }
@@ -166,9 +168,9 @@ impl SendWindow {
 
 impl State {
     /// The oldest waiter, if the window has room. Its cost is then in flight.
-    fn pop_waiter(&mut self) -> Option<(usize, oneshot::Sender<WindowPermit>)> {
+    fn pop_waiter(&mut self, now: Duration) -> Option<(usize, oneshot::Sender<WindowPermit>)> {
         while self.waiters.pop_front_if(|(_, sender)| sender.is_closed()).is_some() {}
-        let waiter = self.waiters.pop_front_if(|_| self.usage.has_capacity(Instant::now()))?;
+        let waiter = self.waiters.pop_front_if(|_| self.usage.has_capacity(now))?;
         self.usage.in_flight_cost += waiter.0;
         Some(waiter)
     }
@@ -180,17 +182,16 @@ impl QueuedCost {
     pub async fn wait_for_permit(self, max_delay: Duration) -> Result<WindowPermit, ClientError> {
         let (sender, mut permit) = oneshot::channel();
         self.window.update_state(|state| state.waiters.push_back((self.cost, sender)));
-        let get_remaining = || self.window.create_delay_check(max_delay)(&self);
+        // Most requests get their permit before this, and so need no second timer.
+        let mut remaining = WindowUsage::get_overload_delay(max_delay);
         loop {
             // The window also grows when a backlog ends, which no event announces.
             self.window.grant_permits();
-            // An overload may shorten the remaining time.
-            let interval = (get_remaining().unwrap_or_default() / 2).max(QUEUE_SCAN_INTERVAL);
-            if let Ok(permit) = timeout(interval, &mut permit).await {
+            if let Ok(permit) = timeout(remaining.max(QUEUE_SCAN_INTERVAL), &mut permit).await {
                 return Ok(permit.expect("only a closed waiter is dropped"));
-            } else if get_remaining().is_none() {
-                return Err(ClientError::QueueTimeout(max_delay));
             }
+            remaining = self.window.create_delay_check(max_delay)(&self)
+                .ok_or(ClientError::QueueTimeout(max_delay))?;
         }
     }
 }
