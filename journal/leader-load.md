@@ -131,3 +131,14 @@ My first guess was the timers of 32,768 requests in flight, which led a local pr
 The code explains the 15 s otherwise. Each verified height woke every receipt that waited for any height, and the lock for the next check passed to a task behind all of those. Once such a sweep outlasts a batch interval,
 the client verifies fewer heights than the ledger adds. Its requests then spread over ever more heights, here about 200 to each. The lock now blocks the thread, for one pairing check, and nothing waits asynchronously.
 The run was not repeated, so this cause is inferred. On one busy machine, with only 6 heights a second, the convoy did not form: in four alternating pairs, the old client saved 75,000 to 109,000 requests and the new one 42,000 to 95,000.
+
+## What is left of a request's cost
+
+A profile of a leader at 4,700 single requests a second, on a busy machine, and one of the leader of 400 validators at about 8,000 requests a second. None was taken at 50,000.
+
+| Part | 4 validators | 400 validators | Can it go? |
+| --- | --- | --- | --- |
+| Signature check | 11 µs; 40% is the decompression of `R` | About 0.2 core. A group has few requests of one member, so each key is multiplied | No. The leader is banned for an invalid request, and a collector may be faulty. Larger groups would wait before the cut |
+| The replica thread, above a voter's | 5 to 6 µs | About 0.08 core | It has no large item: hashing of ids is 9% of the thread, look-ups of ordered ids 6%, and the fair queue about 8% |
+
+So nothing was changed. Dropping one of the five look-ups of an id would save an estimated 1% of a request's cost.

@@ -219,6 +219,19 @@ fn bench_results_match_a_replay_also_when_split_by_member() {
 }
 
 #[test]
+fn excess_of_single_requests_is_refused_and_never_executes() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let _devnet = workspace.start_devnet("--accounts 1000");
+    // The whole schedule is due before the first receipt, and exceeds the members' first windows.
+    let load = "--rate 3000000 --duration 0.02 --unbatched --max-queue-delay 0.001";
+    let result = workspace.expect_json(0, &format!("bench --cluster net {load} --verify"));
+    let [saved_count, refused_count] =
+        [&result["saved"], &result["statuses"]["refused"]].map(|count| count.as_u64().unwrap());
+    assert!(saved_count > 0 && refused_count > 0, "{result}");
+    assert_eq!((saved_count + refused_count, &result["verified"]), (60_000, &json!(true)));
+}
+
+#[test]
 fn completions_name_the_commands() {
     let output = Workspace::new().run_command("completions bash");
     assert!(output.code == 0 && output.stdout.contains("export-proof"));
