@@ -5,6 +5,10 @@
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 
+/// Tags count in this fraction of a cost. A small item's share among many flows is far below one cost,
+/// and if rounding let the virtual time outrun the queued items, each new flow would wait behind all.
+const TAGS_PER_COST: u64 = 1 << 14;
+
 pub struct FairQueue<Flow, Item> {
     /// Each with its start tag.
     items: BTreeMap<Position, (Flow, u64, Item)>,
@@ -39,7 +43,7 @@ impl<Flow: Copy + Ord, Item> FairQueue<Flow, Item> {
         *item_count += 1;
         self.debtors.remove(&(*last_tag, flow));
         let start_tag = self.virtual_time.max(*last_tag);
-        *last_tag = start_tag + cost as u64;
+        *last_tag = start_tag + cost as u64 * TAGS_PER_COST;
         let position = Position { finish_tag: *last_tag, sequence: self.next_sequence };
         self.next_sequence += 1;
         self.items.insert(position, (flow, start_tag, item));

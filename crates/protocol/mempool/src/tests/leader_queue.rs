@@ -64,6 +64,19 @@ fn r2_flows_get_equal_cost_and_an_idle_one_saves_up_nothing() {
 }
 
 #[test]
+fn r2_new_flow_passes_the_standing_backlog_of_many_flows_of_small_items() {
+    let mut queue = FairQueue::default();
+    (0..50_000).for_each(|index| _ = queue.push(index % 400, 5, index % 400));
+    for _ in 0..100_000 {
+        let flow = queue.pop().unwrap();
+        queue.push(flow, 5, flow);
+    }
+    queue.push(400, 5, 400);
+    let ahead_count = std::iter::from_fn(|| queue.pop()).position(|flow| flow == 400).unwrap();
+    assert!(ahead_count <= 3 * 400, "{ahead_count} items are served first");
+}
+
+#[test]
 fn r2_light_member_is_in_the_next_check_and_the_next_batch() {
     let mut queue = create_queue();
     forward_requests(&mut queue, 0, 0..2000, 10);
