@@ -16,7 +16,8 @@ const MAX_PENDING_COUNT: usize = 16;
 const REQUEST_WINDOW: u64 = 64;
 /// Bound on the operations of those later heights.
 const MAX_WAITING_OPERATIONS: usize = 8 * MAX_BATCH_OPERATIONS;
-/// Up to this lag, a validator that holds the next batch fetches only after a stall.
+/// Up to this lag, a validator that holds the next batch fetches only after a stall. It also fetches
+/// only this far ahead, because gossip and pulls repair later heights with less work.
 const MAX_TOLERATED_LAG: u64 = 12;
 /// The random peers that get a repeated request.
 const REPEATED_TARGET_COUNT: usize = 2;
@@ -24,6 +25,8 @@ const REPEATED_TARGET_COUNT: usize = 2;
 const SAMPLE_SIZE: usize = 12;
 /// Beyond this lag a state sync is faster, because it verifies one proof for all heights.
 const STATE_SYNC_LAG: u64 = 512;
+/// The same beyond this lag, if the validator or its link is too slow to reduce it.
+const STARVED_STATE_SYNC_LAG: u64 = 128;
 /// The request repeats, because an attempt fails while the peers are unreachable. After this long
 /// without a new height, one refusal is enough to start it.
 const STATE_SYNC_INTERVAL_MS: u64 = 2000;
@@ -48,6 +51,8 @@ pub struct CatchUp {
     /// Peers that no longer hold the next height.
     refusals: BTreeSet<ValidatorIndex>,
     state_sync: Throttle,
+    /// The lag at the last comparison, unless it has been small since, and the time of the next.
+    compared_lag: Option<(u64, Throttle)>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -139,6 +144,7 @@ impl CatchUp {
         if self.progress.take_if(|(height, _)| lag == 0 || *height != finalized_height).is_some() {
             self.refusals.clear();
         }
+        let is_starved = self.compare_lag(now, lag);
         if lag == 0 || self.is_syncing {
             self.is_active = false;
             return Vec::new();
@@ -151,7 +157,8 @@ impl CatchUp {
             && now.since(*self.answered_ms.get_or_insert(now.monotonic_ms)) < RETRY_INTERVAL_MS;
         let mut actions = Vec::new();
         if self.is_active {
-            let heights = (1..=lag.min(REQUEST_WINDOW)).map(|offset| finalized_height + offset);
+            let window = if is_next_in_chain { MAX_TOLERATED_LAG } else { REQUEST_WINDOW };
+            let heights = (1..=lag.min(window)).map(|offset| finalized_height + offset);
             actions = self.request_heights(now, heights, is_held, peers, rng);
         }
         // A peer that lacks the height does not refuse it, and its only holder may have pruned it.
@@ -159,12 +166,23 @@ impl CatchUp {
             STATE_SYNC_INTERVAL_MS.. => 0,
             _ => (peers.usable().as_slice().len() / 3).min(8),
         };
-        if (self.refusals.len() > tolerated_refusals || lag > STATE_SYNC_LAG)
+        if (self.refusals.len() > tolerated_refusals || lag > STATE_SYNC_LAG || is_starved)
             && self.state_sync.try_acquire(now, STATE_SYNC_INTERVAL_MS)
         {
             actions.push(CatchUpAction::StartStateSync);
         }
         actions
+    }
+
+    /// Returns true once for each interval in which a large `lag` has not fallen.
+    fn compare_lag(&mut self, now: Time, lag: u64) -> bool {
+        if lag <= STARVED_STATE_SYNC_LAG {
+            self.compared_lag = None;
+            return false;
+        }
+        let (last_lag, timer) =
+            self.compared_lag.get_or_insert((lag, Throttle::after(now, STATE_SYNC_INTERVAL_MS)));
+        timer.try_acquire(now, STATE_SYNC_INTERVAL_MS) && std::mem::replace(last_lag, lag) <= lag
     }
 
     /// `heights` starts at the next height to finalize.

@@ -254,6 +254,26 @@ fn f4_one_refusal_starts_a_state_sync_only_after_a_stall() {
 }
 
 #[test]
+fn f4_validator_that_cannot_reduce_a_large_lag_starts_a_state_sync() {
+    for (lags, expected_count) in [([200, 210], 1), ([200, 190], 0), ([100, 120], 0)] {
+        let mut follower = Follower::new(0, 0);
+        for (now_ms, lag) in [0, 2000].into_iter().zip(lags) {
+            follower.finalized_height = Height(now_ms / 40);
+            follower.target_height = follower.finalized_height + lag;
+            follower.poll_requests(now_ms);
+        }
+        assert_eq!(follower.state_sync_count, expected_count, "lags {lags:?}");
+    }
+}
+
+#[test]
+fn f4_validator_that_follows_the_chain_fetches_only_its_lowest_heights() {
+    let held_heights = (2..=12).map(Height).collect();
+    let mut follower = Follower { is_next_in_chain: true, held_heights, ..Follower::new(0, 100) };
+    assert!(follower.poll_requests(0).iter().map(|(_, height)| height.0).eq([1]));
+}
+
+#[test]
 fn f4_pruned_history_or_a_very_large_lag_starts_a_state_sync_at_once_and_repeats_it() {
     let mut refused = Follower::new(0, 20);
     for _ in 0..PEER_COUNT {
