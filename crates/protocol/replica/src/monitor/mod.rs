@@ -283,10 +283,12 @@ impl LeaderMonitor {
             .or(is_unfair.then_some(ComplaintReason::OverdueReport))
             .filter(|_| !is_paced);
         self.clock.skip_time(elapsed_ms - counted_ms);
+        // The ordered height is unknown while the certified tip is missing, but a committed batch is no decoy.
+        let ordered_height = observation.ordered_height.max(observation.committed_height);
         // The leader may have sent a batch to this validator alone, in order to stop its clock.
         let is_unproposed = !observation.has_proposal
             && self.progress.has_term_certificate()
-            && observation.ordered_height <= observation.finalized_height;
+            && ordered_height <= observation.finalized_height;
         let excused_ms = (reason.is_none() && !is_unproposed).then_some(waits.pending_ms);
         self.clock.advance_clock(now, (&self.progress, excused_ms), &timeouts, counted_ms);
         reason

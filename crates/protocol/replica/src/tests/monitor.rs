@@ -539,3 +539,18 @@ fn l1_validator_claims_to_catch_up_only_while_it_nears_a_certified_height_that_s
     assert_eq!(count_claims(|time_ms| (time_ms / 100, 30 + time_ms / 100)), 0);
     assert_eq!(count_claims(|_| (5, 30)), 0);
 }
+
+/// A starved validator may verify a QC before it has decoded the batch, so that its ordered height falls back.
+#[test]
+fn r3_committed_batch_is_no_decoy_while_the_certified_tip_is_missing() {
+    for (committed_height, is_decoy) in [(Height(1), false), (Height(0), true)] {
+        let mut fixture = Fixture::create_idle();
+        fixture.monitor.append_batch(fixture.now, Height(1), 0);
+        fixture.observation.committed_height = committed_height;
+        fixture.now.monotonic_ms += 10;
+        fixture.observation.timely_reply_ms = fixture.now.monotonic_ms;
+        fixture.monitor.check_leader(fixture.now, &SETTINGS, &fixture.observation);
+        let clock = fixture.monitor.get_deadlines(&SETTINGS).clock;
+        assert_eq!(clock.finalized_ms == clock.read_ms(fixture.now), is_decoy);
+    }
+}

@@ -32,11 +32,12 @@ fn validator_that_is_behind_pulls_at_most_one_proof_for_each_height() {
     });
 }
 
-/// The heights of 30 s take a validator with two cores about 8 s to verify, and the load goes on.
+/// With fast provers the ledger adds over 20 heights a second. The partition ends at 34 s.
 #[test]
-fn site_that_was_cut_off_under_the_peak_load_fetches_every_height_in_half_that_time() {
+fn site_that_was_cut_off_under_the_peak_load_fetches_every_height_within_ten_seconds() {
     let options = CaseOptions {
-        large_machines: Some(8),
+        large_machines: Some(16),
+        proof_percent: 40,
         library_clients: true,
         requests: 100,
         onset: 4,
@@ -48,7 +49,7 @@ fn site_that_was_cut_off_under_the_peak_load_fetches_every_height_in_half_that_t
         |seed| Case::Partition.create_scenario(&options, seed),
         |_, report| {
             println!("{} heights behind, until {} ms", report.max_height_lag, report.lag_end_ms);
-            report.term == 0 && report.lag_end_ms < 34_000 + 15_000
+            report.term == 0 && report.max_height_lag > 500 && report.lag_end_ms < 44_000
         },
     );
 }
