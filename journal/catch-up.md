@@ -31,12 +31,34 @@ Fetching 800 heights under the load takes two vCPUs 18 s even at that limit. A l
 
 ## Results
 
-RESULTS
+| Run | Before | After |
+| --- | --- | --- |
+| 16 processes on one quiet machine, 2,004 light heights of about 94 kB, no aggregate, four cores, six runs | Not run. A tester measured 23 a second on 900 heights | 393 to 409 a second, at 3.4 to 3.7 core-ms each and 1.01 requests for each |
+| The same with an aggregate, once | | 1.2 s, by a sync |
+| Simulated: 4 of 16 large machines cut off for 30 s at the peak load, two seeds | Not caught up after 50 s | 620 heights, caught up after 5.3 and 5.5 s |
+| Simulated: 100 of 400 cut off for 30 s, without a sync, one seed | Not run | 643 heights. The last caught up after 13.5 s, at 70 a second, and no link was paused |
+
+The first row is near what 15 peers' budgets allow for that size, which is about 350 a second with their bursts. The last is near the limit of two vCPUs.
+
+The simulated fault rows ran on 48 seeds each, with 16 validators and steal. Each cell has the median settled p99 in ms, and the seeds that miss G2 and G3. The later build has other changes of the same day too.
+
+| Case | Before | After |
+| --- | --- | --- |
+| `crash` | 1,000; 0, 13 | 1,000; 0, 14 |
+| `junk-proofs` | 938; 0, 11 | 967; 0, 13 |
+| `colluding` | 904; 0, 2 | 936; 0, 1 |
+| `flood` | 936; 1, 13 | 960; 2, 18 |
+
+Each difference is within the spread of 48 seeds, but most point the same way. `flood` replaced two honest leaders in both.
+
+Starved validators did not get faster. With 50 validators and steal of up to 80%, the largest lag on four seeds was 73, 68, 42 and 32 heights before, and 157, 47, 174 and 49 after. Whether that is chance was not established.
+They no longer complain of overdue requests, which they did on two seeds.
 
 ## What failed, or was not built
 
 - **Fetching 64 ahead at every lag.** A starved validator holds most batches and proofs, and lacks only the certificates that arrived over 64 heights ahead of it. It fetched and verified those heights twice.
-  Its largest lag on four simulated seeds went from 32, 42, 68 and 73 to 41, 201, 36 and 135. Now one that holds its next batch fetches only 12 ahead.
+  Its largest lag on four simulated seeds went from 73, 68, 42 and 32 to 135, 36, 201 and 41. Now one that holds its next batch fetches only 12 ahead, which gave 118, 56, 42 and 32.
+  A later, unrelated change moved those figures as much, so four seeds do not confirm this cause.
 - **Counting the wait for a check of certificates as unseen time.** It removed no false complaint. The trace showed another cause, which is below.
 - **A reply that says "ask another".** It would save one wait of 250 ms, which the window hides, and give a flood a reply for each frame.
 - **Asking only peers that claim the height.** Claims are 20 s old among 400, so near the head only liars would qualify.

@@ -13,6 +13,8 @@ const BEHIND_LAG: u64 = MAX_UNFINALIZED_BATCHES * 3 / 2;
 /// It stays behind until its lag is at most this, or has been within `BEHIND_LAG` for the timeout.
 const CAUGHT_UP_LAG: u64 = 16;
 const BEHIND_TIMEOUT_MS: u64 = 5000;
+/// A validator whose lag has been the same for this long has no peer that serves it.
+const STALL_TIMEOUT_MS: u64 = 2000;
 /// Bound on the arrivals that are kept. Further certificates count as having come with the last.
 const MAX_ARRIVAL_COUNT: usize = 4 * MAX_UNFINALIZED_BATCHES as usize;
 
@@ -20,6 +22,8 @@ const MAX_ARRIVAL_COUNT: usize = 4 * MAX_UNFINALIZED_BATCHES as usize;
 pub struct LagTracker {
     /// While this validator is behind, the last time at which its lag exceeded `BEHIND_LAG`.
     behind_ms: Option<u64>,
+    /// The lag, and the time of its last change.
+    last_change: (u64, u64),
     /// The certified heights above the chain, each with the leader's clock at its certificate's arrival.
     arrivals: VecDeque<(Height, u64)>,
 }
@@ -27,6 +31,9 @@ pub struct LagTracker {
 impl LagTracker {
     /// `lag` is the number of certified heights that are not durable here.
     pub fn record_lag(&mut self, now: Time, lag: u64) {
+        if lag != self.last_change.0 {
+            self.last_change = (lag, now.monotonic_ms);
+        }
         self.behind_ms = match lag > BEHIND_LAG {
             true => Some(now.monotonic_ms),
             false => self
@@ -37,6 +44,12 @@ impl LagTracker {
 
     pub fn is_behind(&self) -> bool {
         self.behind_ms.is_some()
+    }
+
+    /// Whether this validator is behind, and may expect that to end. Without a quorum of links and
+    /// without progress it cannot, and serves the reads that it served before it learned of its lag.
+    pub fn is_catching_up(&self, now_ms: u64, has_quorum: bool) -> bool {
+        self.is_behind() && (has_quorum || now_ms < self.last_change.1 + STALL_TIMEOUT_MS)
     }
 
     /// For how long a certified batch has been missing from the chain, beyond the time of one pull.

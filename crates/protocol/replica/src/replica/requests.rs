@@ -35,7 +35,8 @@ impl Replica {
     ) -> Result<(), SubmitError> {
         let SharedState { history, deadlines, .. } = &self.shared;
         let is_cut_off = self.gossip.is_isolated() || self.reporter.is_unheard();
-        if !self.is_ready() || is_cut_off || history.is_premature(&request.request) {
+        let is_ready = self.is_ready() && !self.lag.is_behind();
+        if !is_ready || is_cut_off || history.is_premature(&request.request) {
             return Err(SubmitError::NotReady);
         }
         request.request.check_expiry(now.unix_ms)?;

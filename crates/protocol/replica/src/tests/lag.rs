@@ -28,6 +28,17 @@ fn f4_withheld_certificates_keep_a_validator_behind_for_five_seconds_at_most() {
 }
 
 #[test]
+fn f4_validator_that_is_behind_and_has_lost_its_peers_serves_reads_again() {
+    let mut tracker = LagTracker::default();
+    [1000, 3000].into_iter().for_each(|now_ms| tracker.record_lag(create_time(now_ms), 200));
+    for (now_ms, has_quorum, expected) in
+        [(2999, false, true), (3000, false, false), (3000, true, true)]
+    {
+        assert_eq!(tracker.is_catching_up(now_ms, has_quorum), expected, "at {now_ms} ms");
+    }
+}
+
+#[test]
 fn r3_missing_batch_delays_the_judgement_until_it_arrives() {
     let mut tracker = LagTracker::default();
     for (clock_ms, committed, certified, expected_ms) in
