@@ -62,7 +62,7 @@ fn slow_voter_that_the_quorum_delay_omits_causes_at_most_two_trials_and_one_if_b
 /// Two of seven validators crash as a third returns, which needs seconds for the heights that it has missed.
 #[test]
 fn voter_that_every_quorum_needs_replaces_no_leader_while_it_catches_up() {
-    const RETURN_MS: u64 = 30_000;
+    const RETURN_MS: u64 = 45_000;
     let create_scenario = |seed| {
         let mut scenario = Scenario::new(seed, 7);
         let leaders = scenario.list_leaders();
@@ -73,7 +73,10 @@ fn voter_that_every_quorum_needs_replaces_no_leader_while_it_catches_up() {
             (RETURN_MS, Fault::Crash(leaders[4])),
         ];
         (scenario.prover.proof_bytes, scenario.workload.end_ms) = (64, RETURN_MS + 2000);
-        scenario.proof_retention = 1000;
+        (scenario.proof_retention, scenario.has_state_sync) = (1000, false);
+        // With 8 vCPUs it would catch up before any timer could expire.
+        scenario.small_machines.retain(|&machine| machine != leaders[6]);
+        scenario.small_machines.push(leaders[6]);
         scenario
     };
     check_seeds(4, create_scenario, |_, report| report.term == 0 && report.max_stall_ms > 1200);
