@@ -159,7 +159,7 @@ impl CatchUp {
         if self.is_active {
             let window = if is_next_in_chain { MAX_TOLERATED_LAG } else { REQUEST_WINDOW };
             let heights = (1..=lag.min(window)).map(|offset| finalized_height + offset);
-            actions = self.request_heights(now, heights, is_held, peers, rng);
+            actions = self.request_heights(now, (heights, lag), is_held, peers, rng);
         }
         // A peer that lacks the height does not refuse it, and its only holder may have pruned it.
         let tolerated_refusals = match stall_ms {
@@ -189,7 +189,7 @@ impl CatchUp {
     fn request_heights(
         &mut self,
         now: Time,
-        heights: impl Iterator<Item = Height>,
+        (heights, lag): (impl Iterator<Item = Height>, u64),
         is_held: impl Fn(Height) -> bool,
         peers: &mut impl HistoryPeers,
         rng: &mut impl Rng,
@@ -198,12 +198,14 @@ impl CatchUp {
         let verified = self.requests.values().filter_map(|request| request.verified.as_ref());
         let waiting_count: usize = verified.map(|(_, it)| it.batch.count_operations()).sum();
         let mut actions = Vec::new();
+        // A quorum may be waiting for this validator, so a short lag must not take a round trip per height.
+        let is_lag_short = lag <= MAX_PENDING_COUNT as u64;
         for (index, height) in heights.enumerate() {
             let request = self.requests.entry(height).or_default();
             // While answers arrive, a request is probably queued behind them, and copies would delay it.
             let is_overtaken = height + MAX_PENDING_COUNT as u64 <= self.answered_height;
             let may_request = match request.attempt_count {
-                _ if index == 0 => true,
+                _ if index == 0 || is_lag_short => true,
                 0 => pending_count < MAX_PENDING_COUNT && waiting_count < MAX_WAITING_OPERATIONS,
                 1 => is_overtaken || !self.is_answered,
                 _ => is_overtaken && self.is_answered,

@@ -191,13 +191,24 @@ fn f4_only_the_lowest_request_is_repeated_twice_while_no_answer_arrives() {
 
 #[test]
 fn f4_only_the_lowest_request_is_repeated_while_answers_arrive() {
-    let mut follower = Follower::new(0, 4);
+    let held_heights = (5..=17).map(Height).collect();
+    let mut follower = Follower { held_heights, ..Follower::new(0, 17) };
     let requests = follower.poll_requests(0);
     assert!(follower.answer_request(requests[1], true));
     for (interval_count, expected) in [(1, &[1][..]), (2, &[1, 3, 4])] {
         let requests = follower.poll_requests(interval_count * RETRY_INTERVAL_MS);
         let heights = BTreeSet::from_iter(requests.iter().map(|(_, height)| height.0));
         assert_eq!(Vec::from_iter(heights), expected);
+    }
+}
+
+#[test]
+fn f4_every_request_of_a_short_lag_is_repeated_until_it_is_answered() {
+    let mut follower = Follower::new(0, 16);
+    for index in 0..10 {
+        let requests = follower.poll_requests(index * RETRY_INTERVAL_MS);
+        let heights = BTreeSet::from_iter(requests.iter().map(|(_, height)| height.0));
+        assert!(heights.into_iter().eq(1..=16), "attempt {index}: {requests:?}");
     }
 }
 
