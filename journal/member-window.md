@@ -54,3 +54,27 @@ scripts/measure-devnet --warm-up --validators 4 --accounts 100000 -- --rate 100 
 
 The one client process is the limit of the last row, and it now also pays for the refused requests. These runs still had the six timers.
 On 4 cores of a starved machine, which saved 3,500 to 4,700 single requests a second, the accepted ones' p99 was 9.3 and 7.4 s, and the latest refusal came after 5.5 and 5.1 s.
+
+## Result on 100 validators
+
+One run on separate machines, with the window but the old credits: 100,000 single requests a second for 30 s. The ledger saved 43,000 to 50,000 a second, every request had a result, and the replay agreed.
+But the latest refusal took 5.6 s, the accepted requests' p99 was 9 s, and two honest leaders were replaced, because [the leader's queue was unfair](bugs/fair-queue-serves-small-requests-in-arrival-order.md).
+
+## Simulated
+
+Sixteen validators with `--large-machines 8 --requests 100 --library-clients`, 48 seeds. Cells are the median and the worst seed. No honest leader was replaced.
+
+| Case | Figure | Without the window and the new credits | With both |
+| --- | --- | --- | --- |
+| Burst | Late p99, ms | 577; 849 | 579; 849 |
+| Stall | Longest wait, ms | 4,168; 4,448 | 4,019; 4,382 |
+| | Drain, ms | 1,271; 1,608 | **1,392; 2,023** |
+| Crash | Late p99, ms | 611; 857 | 611; 857 |
+| Junk proofs | Late p99, ms | 559; 680 | 562; 708 |
+| Collusion | Seeds that miss a gate | 1 | **2** |
+| Control cycles | The first is saved after, ms (median) | 1,214 | **1,355** |
+| | Later ones, ms (median) | 1,257 | 1,267 |
+
+"Without" has no window at all, whereas the library had a larger one. The credits and the repair of the fair queue together moved no median of the first five cases by over 17 ms, in a later comparison on 48 seeds.
+
+Offered 60,000 single requests a second for 6 s, one seed without these three changes had 1.3 million refusals by validators and lost its honest leader. With them it had 4,900, and kept it.
