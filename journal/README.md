@@ -39,6 +39,8 @@ time. The current rules and figures are in [docs/](../docs), and [bugs/](bugs/RE
 - [Idempotency keys on the ledger](lanes.md)
 - [One genesis root for each launch](launch-nonce.md)
 - [Rules version 3](rules-version-3.md)
+- [Cancelling aggregation, and the work of slow validators](aggregation-cancellation.md)
+- [Catching up faster than the ledger grows](catch-up.md)
 
 ## Proofs
 
@@ -79,6 +81,8 @@ time. The current rules and figures are in [docs/](../docs), and [bugs/](bugs/RE
 - [Closing the gaps in recovery](recovery.md)
 - [State sync](state-sync.md)
 - [Backfill from pruned peers](backfill.md)
+- [A validator's memory, and its limit](validator-memory.md)
+- [What a voter and a leader could still save](voter-cpu.md)
 
 ## Storage and formats
 
@@ -123,6 +127,7 @@ time. The current rules and figures are in [docs/](../docs), and [bugs/](bugs/RE
 - [One check for every way to pay](one-payment-check.md)
 - [The state of a profile](profile-state.md)
 - [What a read falls back to](read-verification.md)
+- [A member's window, in cost](member-window.md)
 
 ## Measurements
 
@@ -139,6 +144,7 @@ time. The current rules and figures are in [docs/](../docs), and [bugs/](bugs/RE
 - [Superseded runs of release 2](release-2-runs.md)
 - [Comparison with HotStuff](hotstuff-comparison.md)
 - [What the fixes of format 6 cost](cost-of-format-6.md)
+- [The seconds after a power loss of all validators](restart-of-all.md)
 
 ## Tests and model-made reviews
 

@@ -528,3 +528,40 @@ Each entry has one bug: its trigger, its cause and the fix. An entry describes t
 - [The retry of a saved file with ids gets 504 after pruning](saved-run-with-pruned-ids-gets-504.md)
 - [A total row that also sums the account columns is paid](total-row-with-summed-accounts-is-paid.md)
 - [`transfer --dry-run` predicts a payment that the command refuses](transfer-dry-run-skips-payment-check.md)
+- [A batcher's accepted transfers waited 7 to 19 s under a sudden overload](accepted-transfers-wait-at-overload.md)
+- [`balances` waited for one lagging validator after another](balances-waits-for-lagging-validators.md)
+- [On circuit 1, a burst of 2 s takes over 5 s to drain](circuit-1-burst-drains-slowly.md)
+- [A client lost a hedge delay at each faulty validator in a row](client-failover-is-serial.md)
+- [A client returned again and again to a validator that could not serve it](client-returns-to-unusable-validator.md)
+- [Without a quorum, a validator that was behind refused reads for good](core-behind-validator-stops-reads-without-quorum.md)
+- [A dry run refused a transfer that a key pays](dry-run-refuses-payable-keyed-transfer.md)
+- [The leader's fair queue served small requests in their order of arrival](fair-queue-serves-small-requests-in-arrival-order.md)
+- [A faulty leader lowered the ordered height that a client's poll trusts](faulty-leader-lowers-ordered-height.md)
+- [A file that was cut before `linked` paid one row of a group](file-cut-before-linked-pays-one-leg.md)
+- [A gateway's dry run predicted the payment of a member that was absent from a restart](gateway-predicts-payment-of-absent-member.md)
+- [On a ledger with one account, another member's grant on it is `applied`](grant-on-only-account-names-no-owner.md)
+- [A retry without its key paid again after an equal call with another key](keyless-retry-repays-key-before-another.md)
+- [On circuit 1, a paused gateway could pay a key again after a restart](known-k63-circuit-1-names-no-timeline.md)
+- [A key that an absent member had revoked paid again after a restart](known-k65-absent-members-revocation.md)
+- [A needed voter fetched one height per round trip, and an honest leader lost its term](needed-voter-fetches-one-height-per-round-trip.md)
+- [An obsolete aggregation job ran to its end](obsolete-aggregation-is-not-cancelled.md)
+- [The own validator could alter a statement, a past balance or a search](own-validator-alters-unproved-reads.md)
+- [A payment that the own validator omitted was paid again](own-validator-omits-program-payment.md)
+- [A peer's timeout certificate could have an honest leader banned](peer-timeout-certificate-bans-leader.md)
+- [A host could not pay without its validator once a program's payment was pruned](pruned-program-payment-needs-own-validator.md)
+- [The file of rejected rows made a truncated id strict](rejected-file-makes-truncated-id-strict.md)
+- [After a restart, the approvers advised an index for a member that was never admitted](restart-advises-index-for-unadmitted-member.md)
+- [`change history` listed an undone admission like a kept key change](restart-history-lists-undone-admission.md)
+- [A retired range could block every later restart, or every opening](restart-range-refused-for-ever.md)
+- [Repeating a creation that had renewed a mandate leaves it live](restart-repeat-of-renewal-revives-mandate.md)
+- [Repeating every key after a restart left a grant live that had been ended](restart-repeat-revives-ended-grant.md)
+- [49 peers heard nothing from a running validator for 2.7 s](silent-running-validator.md)
+- [A flood of single-transfer requests got neither a result nor a refusal](single-requests-overload-the-ledger.md)
+- [`--skip-paid` paid a row again whose number had shifted](skip-paid-repays-shifted-row-number.md)
+- [A slow prover got a batch although a fast one was about to finish](slow-prover-gets-small-batch.md)
+- [A slower validator stopped yielding aggregation sooner](slow-validator-takes-more-aggregation.md)
+- [Small batches hid a backlog after packet loss](small-batches-hide-backlog.md)
+- [After a stall, a backlog of small requests may not drain](small-request-backlog-does-not-drain.md)
+- [`submit` reported a row as unsent that an earlier attempt then paid](submit-reports-row-in-flight-as-refused.md)
+- [Subtotals that summed the accounts were paid](subtotal-rows-with-summed-accounts-are-paid.md)
+- [The test of vote traffic was loosened](vote-traffic-test-was-loosened.md)

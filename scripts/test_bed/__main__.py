@@ -58,7 +58,7 @@ def create_parser() -> argparse.ArgumentParser:
 
     run = commands.add_parser("run", parents=[checker], help="run all hosts, collect and check")
     run.add_argument("--remote", default="ssh {host}", help="runs its last argument on {host}")
-    run.add_argument("--startup", type=int, default=60, help="seconds until the load starts")
+    run.add_argument("--startup", type=int, default=45, help="seconds until the load starts")
     run.add_argument("--data", required=True, type=Path, help="a directory on each host")
     run.add_argument("--output", required=True, type=Path, help="a new local directory")
     run.add_argument("options", nargs="+", help="after --, the measurement options of `host`")
