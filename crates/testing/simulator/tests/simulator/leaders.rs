@@ -202,7 +202,6 @@ fn leader_that_delays_certificates_is_replaced_after_two_that_were_silent() {
 }
 
 /// Two faulty leaders leave a certified batch without a proof. The successor's first QC then waits for a slow voter.
-// A known failure with `FUZZ_FACTOR=4`: an honest leader is replaced on 5 of 32 seeds. The default seeds pass.
 #[test]
 fn successor_has_an_inherited_batch_proved_while_it_waits_for_a_slow_voter() {
     const PAUSE_MS: u64 = 650;
