@@ -44,6 +44,18 @@ and refuses to give it to another name on a later timeline. Two quorums share f 
 An id came from the request's signing digest, so a repeated key created a grant that the repeated end no longer named. It now comes from the call's key and the terms.
 An owner can get one id twice only with the same key, account, grantee, expiry and lock.
 
+That missed a creation that had renewed a grant: its repeat finds none, because the restart has ended it or it has expired, and gets an id that the repeated end does not name. Only the last row was built.
+
+| Option | Verdict |
+| --- | --- |
+| A creation never renews | Rejected: programs of the released manual renew that way |
+| The restart leaves an ended entry, whose id the next creation takes | Rejected: the entry expires, and a creation that followed the grantee's end would lose the id that its own end names |
+| The id is only the account and the grantee | Rejected: an old debit could use every later grant |
+| The id holds the account and the grantee. After a restart that may discard heights, the end of an id that is not live applies to their unlocked grant | Kept. It needs no state, and only removes authority that the signer may remove |
+
+**Cost:** on such a ledger, a late end under a new key ends the later mandate instead of getting `no_grant`. An id shows its account and grantee, also in a quorum's `--end-grant`, and has 8 bytes of digest instead of 14.
+[Three cases stay open](bugs/restart-repeat-of-renewal-revives-mandate.md).
+
 ## Grants in a restart
 
 Recording each end beside a profile was rejected, because the restart exists for the case in which records are lost. So a restart that may lose heights ends every unlocked grant. **Cost:** each owner creates its mandates again.

@@ -85,6 +85,7 @@ impl Ledger {
             request.get_signing_digest(self.members.genesis_root()),
             0,
         )
+        .with_terms(request.operations[0].get_grant_terms().unwrap())
     }
 
     /// The batch of an honest leader, 1 ms after the last.

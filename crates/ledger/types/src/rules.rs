@@ -27,7 +27,8 @@ pub struct Rules {
     pub proves_grant_owners: bool,
     /// Whether a restart has [`RestartEffects`](crate::RestartEffects) on grants and notices.
     pub applies_restarts: bool,
-    /// See [`GrantId::compute_from_key`](crate::GrantId::compute_from_key).
+    /// See [`GrantId::compute_from_key`](crate::GrantId::compute_from_key) and
+    /// [`GrantId::with_terms`](crate::GrantId::with_terms).
     pub derives_grant_ids_from_keys: bool,
 }
 

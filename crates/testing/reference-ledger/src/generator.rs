@@ -70,7 +70,7 @@ impl GrantGenerator {
                 let digest = request.get_signing_digest(genesis_root);
                 let id = GrantId::compute_from_key(request, offset)
                     .unwrap_or_else(|| GrantId::compute(request.key.member, digest, offset));
-                self.recent.push_front(Grant::new(id, terms));
+                self.recent.push_front(Grant::new(id.with_terms(terms), terms));
             }
         }
         self.recent.truncate(RECENT_GRANTS_PER_MEMBER * self.owned_accounts.len());

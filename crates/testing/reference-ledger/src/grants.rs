@@ -73,7 +73,9 @@ impl LedgerWithGrants {
                         self.debit_under_grant(signer, transfer, grant_id)
                     }
                     Operation::CreateGrant { terms, .. } => {
-                        self.create_grant(signer, compute_id(), terms)
+                        let id = compute_id();
+                        let id = if uses_keys { id.with_terms(terms) } else { id };
+                        self.create_grant(signer, id, terms)
                     }
                     Operation::RenewGrant { grant_id, terms, .. } => {
                         match self.find_grant(grant_id) {

@@ -10,6 +10,7 @@ use crate::{AccountId, Digest, MemberIndex, Request};
 define_bytes!(
     /// The owner's index in 2 bytes, and 14 bytes of a digest of the creating operation. So an id
     /// locates its grant, and an old debit cannot use a later grant with another key or other terms.
+    /// From rules version 3 on, the account and the grantee replace the first 6 bytes of that digest.
     GrantId[16]
 );
 
@@ -70,6 +71,14 @@ impl GrantId {
         let terms = request.operations.get(offset)?.get_grant_terms()?;
         let digest = Digest::compute("keyed grant", &(call.key?, terms));
         Some(Self::compute(request.key.member, digest, offset - range.start))
+    }
+
+    /// The id of a new grant from rules version 3 on: bytes 2 to 7 are the account and the grantee of `terms`.
+    #[must_use]
+    pub fn with_terms(mut self, terms: GrantTerms) -> Self {
+        self.0[2..6].copy_from_slice(&terms.account.0.to_be_bytes());
+        self.0[6..8].copy_from_slice(&terms.grantee.0.to_be_bytes());
+        self
     }
 
     /// An id from a caller may name a member that does not exist.

@@ -35,6 +35,7 @@ pub struct GrantDecisions {
 pub enum Verdict {
     /// The new or renewed grant.
     Granted(Grant),
+    /// After a restart that may discard heights, its id can differ from the operation's (rule K5).
     Ended(Grant),
     /// The operation's row has the amount 0.
     Denied(Denial),
@@ -111,6 +112,7 @@ impl GrantTable {
                         let new_id = (GrantId::compute_from_key(request, offset)
                             .filter(|_| uses_keys))
                         .unwrap_or_else(|| GrantId::compute(signer, *signing_digest, offset));
+                        let new_id = if uses_keys { new_id.with_terms(terms) } else { new_id };
                         let result = update.check_creation(new_id, terms, timestamp_ms);
                         Some(result.map_or_else(Verdict::Denied, create_verdict))
                     }
@@ -120,7 +122,11 @@ impl GrantTable {
                         Some(result.map_or_else(Verdict::Denied, create_verdict))
                     }
                     Operation::EndGrant(grant_id) => {
-                        let result = update.check_end(signer, grant_id);
+                        let has_discarded_heights = uses_keys && members.has_retired_accounts();
+                        let successor =
+                            has_discarded_heights.then(|| update.find_successor(grant_id));
+                        let result =
+                            update.check_end(signer, successor.flatten().unwrap_or(grant_id));
                         Some(result.map_or_else(Verdict::Denied, Verdict::Ended))
                     }
                 };
@@ -228,7 +234,7 @@ impl TableUpdate<'_> {
             None if self.get_grants(new_id.get_owner()).len() >= MAX_MEMBER_GRANTS => {
                 Err(Denial::GrantLimitExceeded)
             }
-            // With 2^56 hashes, an owner could give a lock the id of a grant that it may end.
+            // With enough hashes, an owner could give a lock the id of a grant that it may end.
             None if self.find_by_id(new_id).is_some() => Err(Denial::GrantExists),
             None => Ok(created),
         }
@@ -247,6 +253,16 @@ impl TableUpdate<'_> {
             }
             _ => Err(Denial::NoGrant),
         }
+    }
+
+    /// The unlocked grant with the owner, account and grantee of `grant_id`, unless that id is live.
+    ///
+    /// A creation that renewed `grant_id` in discarded heights gets another id when it is repeated, and the
+    /// repeated end must apply to it. A lock is excluded, or a late end could free later collateral.
+    fn find_successor(&self, grant_id: GrantId) -> Option<GrantId> {
+        let mut grants = self.get_grants(grant_id.get_owner()).iter();
+        let grant = grants.find(|grant| grant_id.with_terms(grant.terms) == grant_id)?;
+        (!grant.terms.is_locked && self.find_by_id(grant_id).is_none()).then_some(grant.id)
     }
 
     fn check_end(&self, signer: MemberIndex, grant_id: GrantId) -> Result<Grant, Denial> {

@@ -52,7 +52,8 @@ fn lock_debit_capture_and_end_in_one_batch_follow_the_model_in_every_order() {
     for _ in 0..MAX_ROUND_COUNT {
         let post_order = |(order, account): (&Vec<Step>, u32)| {
             let lock = create_keyless_request(1, vec![create_lock(account, 0)]);
-            let id = GrantId::compute(MemberIndex(1), lock.get_signing_digest(genesis_root), 0);
+            let id = GrantId::compute(MemberIndex(1), lock.get_signing_digest(genesis_root), 0)
+                .with_terms(lock.operations[0].get_grant_terms().unwrap());
             let debit = Operation::Transfer(create_transfer(account, 0, DEBIT_AMOUNT));
             let requests = order.iter().map(|&step| {
                 let request = match step {

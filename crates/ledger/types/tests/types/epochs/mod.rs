@@ -2,6 +2,7 @@
 
 mod chain;
 mod membership;
+mod repeated_grants;
 mod rules;
 
 use std::sync::Arc;

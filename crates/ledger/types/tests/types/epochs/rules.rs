@@ -9,7 +9,10 @@ use super::chain::{TestChain, derive_key};
 const ACTIVATION: Action = Action::SetRulesVersion { version: 2 };
 
 impl TestChain {
-    fn with_rules(rules_version: u16, proof_parameters: Digest) -> Result<Self, GenesisError> {
+    pub(super) fn with_rules(
+        rules_version: u16,
+        proof_parameters: Digest,
+    ) -> Result<Self, GenesisError> {
         let chain = Self::new(4, true);
         let genesis = chain.epochs.genesis().clone();
         let genesis = GenesisDescriptor { rules_version, proof_parameters, ..genesis };
@@ -20,7 +23,7 @@ impl TestChain {
         self.restart_with_actions(&[Action::BindSignatures { proposed_at_ms }])
     }
 
-    fn restart_with_actions(&self, later_actions: &[Action]) -> EpochHistory {
+    pub(super) fn restart_with_actions(&self, later_actions: &[Action]) -> EpochHistory {
         let mut link = self.create_restart(Vec::new(), &derive_key("admin", 0));
         let actions = &mut std::sync::Arc::make_mut(&mut link.seal).changes[0].proposal.actions;
         actions.truncate(1);

@@ -367,7 +367,6 @@ fn index_that_was_approved_for_two_members_goes_only_to_the_admitted_one() {
 }
 
 #[test]
-#[ignore = "known failure: the repeated creation no longer renews, so its grant has another id"]
 fn repeated_keys_end_a_mandate_that_a_discarded_creation_had_renewed() {
     let (_machine, workspace) = (lock_machine(), Workspace::new());
     let (mut devnet, _) = start_with_backup(&workspace);
@@ -383,9 +382,12 @@ fn repeated_keys_end_a_mandate_that_a_discarded_creation_had_renewed() {
     complete_restart(&workspace, &mut devnet, CONSENT);
     submit_transfer(&workspace, 0, "");
 
-    [renewal, end].iter().for_each(|command| drop(workspace.run_command(command)));
+    let repeated_id = workspace.expect_json(0, &renewal)["grant_id"].take();
+    assert_eq!(workspace.expect_json(0, &end)["grant_id"], repeated_id);
+    expect_debit(&workspace, 1, repeated_id.as_str(), "no_grant");
     let list = workspace.expect_json(0, &format!("grant list {CLUSTER} --member 0 --role grantee"));
     assert_eq!(list["grants"], json!([]));
+    audit_ledger(&workspace, &devnet, 0);
 }
 
 #[test]

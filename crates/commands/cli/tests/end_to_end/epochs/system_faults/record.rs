@@ -39,7 +39,7 @@ enum Call {
     },
     End {
         grant_id: String,
-        member: u64,
+        account: u64,
     },
     Debit {
         grant_id: String,
@@ -57,10 +57,13 @@ struct Record<'a> {
     /// The owner that the last opening of each account reported.
     owners: Vec<(u64, u64)>,
     grants: Vec<(String, u64)>,
-    /// By the index of the call: the id that it got when it created a grant.
-    created_ids: HashMap<usize, String>,
-    /// Including those that ended in discarded heights, until a repeated key creates them again.
-    ended_ids: Vec<String>,
+    /// By grant id: the index of the call that created it, also in discarded heights.
+    creators: HashMap<String, usize>,
+    /// By account: the id of its live grant. The restart that discards heights ends them all.
+    live_ids: HashMap<u64, String>,
+    /// The index of each end that applied. It is there twice if its repeat applied after the restart.
+    applied_ends: Vec<usize>,
+    is_restarted: bool,
 }
 
 impl Record<'_> {
@@ -82,7 +85,7 @@ impl Record<'_> {
                 1 => Call::Pay { to, payee },
                 2 => Call::Grant { account: member + 4 * self.rng.random_range(0..2) },
                 3 => Call::Debit { grant_id, account },
-                _ => Call::End { grant_id, member: account % 4 },
+                _ => Call::End { grant_id, account },
             };
             self.calls.push((call, None));
             self.send_call(self.calls.len() - 1);
@@ -94,6 +97,12 @@ impl Record<'_> {
         indexes.shuffle(&mut self.rng);
         // The openings come first, so that every old number has an owner again.
         indexes.sort_by_key(|&index| !matches!(self.calls[index].0, Call::Open { .. }));
+        // Creations and ends keep their earlier order among themselves, as the manual requires.
+        let is_ordered =
+            |index: usize| matches!(self.calls[index].0, Call::Grant { .. } | Call::End { .. });
+        let ordered = (0..self.calls.len()).filter(|&index| is_ordered(index));
+        let slots = indexes.iter_mut().filter(|index| is_ordered(**index));
+        slots.zip(ordered).for_each(|(slot, index)| *slot = index);
         indexes.into_iter().for_each(|index| self.send_call(index));
     }
 
@@ -120,8 +129,8 @@ impl Record<'_> {
                 "grant create --account {account} --grantee 0 --expires-at {}",
                 self.expires_at
             )),
-            Call::End { grant_id, member } => {
-                run_command(format!("grant end --member {member} --grant-id {grant_id}"))
+            Call::End { grant_id, account } => {
+                run_command(format!("grant end --member {} --grant-id {grant_id}", account % 4))
             }
             Call::Debit { grant_id, account } => {
                 post_transfer(json!({ "from": account, "to": 0, "grant_id": grant_id }))
@@ -141,18 +150,30 @@ impl Record<'_> {
             }
             Call::Grant { account } => {
                 let id = result["grant_id"].as_str().unwrap().to_owned();
-                // A second grant on an account is a renewal, with the id of the first.
-                if !self.created_ids.iter().any(|(&other, known)| other != index && *known == id) {
-                    self.created_ids.entry(index).or_insert(id.clone());
-                }
-                if self.created_ids.get(&index) == Some(&id) {
-                    self.ended_ids.retain(|ended| *ended != id);
+                match self.live_ids.insert(account, id.clone()) {
+                    Some(renewed_id) => assert_eq!(id, renewed_id),
+                    // Only the key that created an id creates it again.
+                    None => assert_eq!(*self.creators.entry(id.clone()).or_insert(index), index),
                 }
                 self.grants.push((id, account))
             }
-            Call::End { grant_id, .. } => self.ended_ids.extend(is_applied.then_some(grant_id)),
-            Call::Debit { grant_id, .. } => {
-                assert!(!is_applied || !self.ended_ids.contains(&grant_id), "{result}")
+            Call::End { grant_id, account } => {
+                // After the restart, an end also applies to the account's later mandate.
+                let live_id = self.live_ids.get(&account);
+                let expected_id = live_id.filter(|&id| self.is_restarted || *id == grant_id);
+                assert_eq!(
+                    result["grant_id"].as_str(),
+                    expected_id.map(String::as_str),
+                    "{result}"
+                );
+                assert_eq!(is_applied, expected_id.is_some(), "{result}");
+                if is_applied {
+                    self.live_ids.remove(&account);
+                    self.applied_ends.push(index);
+                }
+            }
+            Call::Debit { grant_id, account } => {
+                assert_eq!(is_applied, self.live_ids.get(&account) == Some(&grant_id), "{result}")
             }
             Call::Pay { .. } => {}
         }
@@ -213,8 +234,10 @@ fn record_across_a_discarding_restart_and_a_time_repair_pays_each_key_once_to_it
         calls: Vec::new(),
         owners: Vec::new(),
         grants: Vec::new(),
-        created_ids: HashMap::new(),
-        ended_ids: Vec::new(),
+        creators: HashMap::new(),
+        live_ids: HashMap::new(),
+        applied_ends: Vec::new(),
+        is_restarted: false,
     };
     record.start_gateways(CREATE);
     record.make_calls(2);
@@ -250,8 +273,15 @@ fn record_across_a_discarding_restart_and_a_time_repair_pays_each_key_once_to_it
         "nothing was paid",
     );
     record.calls[kept_count..].iter_mut().for_each(|call| call.1 = None);
+    let discarded_live_ids = std::mem::take(&mut record.live_ids);
+    record.is_restarted = true;
     record.start_gateways(RESTART);
     record.repeat_calls();
+    for account in record.live_ids.keys() {
+        assert!(discarded_live_ids.contains_key(account), "account {account} has an ended grant");
+    }
+    // With another seed, the discarded heights may end no grant that they created.
+    assert!(seed != 1 || !record.applied_ends.iter().all_unique(), "no repeated end applied");
     record.make_calls(2);
     record.check_transfers(&mut mirror);
 
