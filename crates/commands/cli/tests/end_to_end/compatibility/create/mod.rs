@@ -132,7 +132,13 @@ pub fn save_fixtures(workspace: &Workspace, names: &[&str], target: &Path) {
     for entry in WalkDir::new(target).into_iter().map(Result::unwrap).collect_vec() {
         if entry.file_type().is_file() {
             let text = String::from_utf8_lossy(&fs::read(entry.path()).unwrap()).into_owned();
-            assert!(!text.contains(&local_path), "{} names {local_path}", entry.path().display());
+            // The record of a backup's or an export's directory holds its path, which nothing reads.
+            let is_output_record = entry.path().parent().unwrap().ends_with("outputs");
+            assert!(
+                is_output_record || !text.contains(&local_path),
+                "{} names {local_path}",
+                entry.path().display()
+            );
         } else if entry.path().read_dir().unwrap().next().is_none() {
             fs::write(entry.path().join(PLACEHOLDER_NAME), "").unwrap();
         }
