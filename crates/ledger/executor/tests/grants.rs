@@ -615,6 +615,7 @@ fn random_batches_follow_the_sequential_model() {
         let list_accounts =
             |member: u16| [member, member + MEMBER_COUNT].map(|id| AccountId(id.into())).into();
         let mut generator = GrantGenerator::new((0..MEMBER_COUNT).map(list_accounts).collect(), 30);
+        generator.rules_version = ledger.model.rules_version;
         for _ in 0..60 {
             ledger.timestamp_ms += rng.random_range(0..3);
             if rng.random_ratio(1, 15) {

@@ -28,21 +28,22 @@ pub struct RequestGenerator {
 }
 
 impl RequestGenerator {
-    /// `keys` holds every member's transfer key, by index. `has_grants` needs rules version 2.
+    /// `keys` holds every member's transfer key, by index. Grants need a `rules_version` of at least 2.
     pub fn new(
         seed: u64,
         genesis_root: GenesisRoot,
         keys: Vec<TransferKey>,
         accounts: Vec<Account>,
-        has_grants: bool,
+        rules_version: u16,
     ) -> Self {
         let mut ids_by_owner = vec![Vec::new(); keys.len()];
         for (id, account) in (0..).zip(&accounts) {
             ids_by_owner[account.owner.as_usize()].push(AccountId(id));
         }
         let rng = Xoshiro256PlusPlus::seed_from_u64(seed);
-        let grants = (has_grants && keys.len() > 1).then(|| {
-            let generator = GrantGenerator::new(ids_by_owner.clone(), MAX_GRANT_LIFETIME_MS);
+        let grants = (rules_version >= 2 && keys.len() > 1).then(|| {
+            let mut generator = GrantGenerator::new(ids_by_owner.clone(), MAX_GRANT_LIFETIME_MS);
+            generator.rules_version = rules_version;
             (generator, Xoshiro256PlusPlus::seed_from_u64(!seed))
         });
         Self { rng, genesis_root, keys, accounts, ids_by_owner, grants }

@@ -36,9 +36,9 @@ impl Traffic {
         let clients = committee.validators().map(|index| recorder.client.prefer_validator(index));
         let clients = clients.try_collect()?;
         let accounts = recorder.record.lock().initial_state.value.accounts.clone();
-        let has_grants = recorder.client.epochs().get_latest().descriptor.rules_version >= 2;
+        let rules_version = recorder.client.epochs().get_latest().descriptor.rules_version;
         let generator =
-            RequestGenerator::new(seed, committee.genesis_root(), keys, accounts, has_grants);
+            RequestGenerator::new(seed, committee.genesis_root(), keys, accounts, rules_version);
         let honest_validators = recorder.record.lock().list_honest_validators();
         Ok(Self { recorder, generator, clients, honest_validators, submissions: JoinSet::new() })
     }

@@ -13,6 +13,8 @@ const RECENT_GRANTS_PER_MEMBER: usize = 3;
 const MAX_AMOUNT: u64 = 70;
 
 pub struct GrantGenerator {
+    /// Selects the ids of new grants: 2, or by default 3.
+    pub rules_version: u16,
     /// By member.
     owned_accounts: Vec<Vec<AccountId>>,
     account_count: u32,
@@ -32,7 +34,7 @@ impl GrantGenerator {
             is_locked: false,
         };
         let recent = [Grant::new(GrantId([u8::MAX; 16]), terms)].into();
-        Self { owned_accounts, account_count, max_lifetime_ms, recent }
+        Self { rules_version: 3, owned_accounts, account_count, max_lifetime_ms, recent }
     }
 
     /// One action, or one linked group of up to three debits.
@@ -63,14 +65,17 @@ impl GrantGenerator {
         }
     }
 
-    /// Lets later operations name the grants that `request` would create under the latest rules.
+    /// Lets later operations name the grants that `request` would create.
     pub fn record_request(&mut self, genesis_root: GenesisRoot, request: &Request) {
         for (offset, operation) in request.operations.iter().enumerate() {
             if let Operation::CreateGrant { terms, .. } = *operation {
                 let digest = request.get_signing_digest(genesis_root);
+                let uses_keys = self.rules_version >= 3;
                 let id = GrantId::compute_from_key(request, offset)
+                    .filter(|_| uses_keys)
                     .unwrap_or_else(|| GrantId::compute(request.key.member, digest, offset));
-                self.recent.push_front(Grant::new(id.with_terms(terms), terms));
+                let id = if uses_keys { id.with_terms(terms) } else { id };
+                self.recent.push_front(Grant::new(id, terms));
             }
         }
         self.recent.truncate(RECENT_GRANTS_PER_MEMBER * self.owned_accounts.len());
