@@ -4,8 +4,8 @@
 
 | 48 simulated seeds | Over 1,500 ms | Median, ms | Worst, ms |
 | --- | --- | --- | --- |
-| Commit f703c747 | 0 | 995 | 1,310 |
-| Commit 2de55d0c | 1, the default seed 2 | 922 | 1,513 |
+| Commit f703c747 | 0 | 988 | 1,310 |
+| Commit 2de55d0c | 1, the default seed 2 | 911 | 1,513 |
 
 **Cause.** That seed was not traced. With a third absent, [every certificate waits for the slowest honest machine](../slow-voters.md).
 
