@@ -9,3 +9,5 @@
 **Fix.** Without a quorum of links, a validator whose lag has not changed for 2 s serves reads again. It still refuses requests, and judges no leader.
 
 **Test.** `f4_validator_that_is_behind_and_has_lost_its_peers_serves_reads_again`.
+
+**Open** if the validator has a quorum of links, but no linked peer has the heights. A model found that by reading, and four replicas in a unit test showed it. Marked test: `f4_validator_that_is_behind_and_linked_only_to_peers_without_history_serves_reads_again`.

@@ -7,3 +7,5 @@
 **Fix.** The gateway's does too. A call itself is still sent, and ends as `result_pending` or expired, because the gateway's copy of the restart may lack an approval that its validator has.
 
 **Test.** `key_that_an_absent_member_revoked_does_not_pay_after_a_restart`.
+
+**Open:** `/ready` of that gateway is still 200. Marked test: `gateway_of_a_member_that_was_absent_from_a_restart_is_not_ready`.

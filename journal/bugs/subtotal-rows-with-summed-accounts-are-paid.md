@@ -7,3 +7,5 @@
 **Fix.** The file is also read as groups with subtotals, and refused if it ends in one, or in their total.
 
 **Test:** `row_with_the_sums_of_the_others_is_refused_unless_it_is_shown_to_be_a_payment`.
+
+**Open** for a file that ends with a payment. Marked test: `subtotal_row_before_a_last_payment_is_not_paid`.

@@ -7,3 +7,5 @@
 **Fix.** Each approver whose profile knows a discarded admission stores that chain in `key-changes-*`. That missed a proposer that never knew it. So each approver of an admission also [records the index beside its admin key](../rules-version-3.md#member-indexes), and refuses to give it to another name after a restart.
 
 **Tests.** `approver_of_a_restart_remembers_the_admission_that_it_discards`, `discarded_index_is_not_reused_by_a_proposer_without_its_record`.
+
+**Open** for an approver that has lost that record. Marked test: `discarded_index_is_not_reused_by_an_approver_that_has_lost_its_record`.

@@ -223,3 +223,21 @@ async fn total_row_that_sums_the_account_columns_is_not_paid() {
         assert_eq!(host.ledger.get_balance(7), 0, "total_row {total_row}: {result:?}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+#[ignore = "known failure: a total row that sums a single payment is paid"]
+async fn total_row_of_a_single_payment_is_not_paid() {
+    let host = Host::new();
+    let result = host.submit_file("a", &format_file("0,3,5,INV-1\n0,3,5,Total")).await;
+    let balance = host.ledger.get_balance(3);
+    assert!(balance <= 5, "account 3 received {balance} for an invoice of 5: {result:?}");
+}
+
+#[tokio::test(start_paused = true)]
+#[ignore = "known failure: a subtotal in a file that ends with a payment is paid"]
+async fn subtotal_row_before_a_last_payment_is_not_paid() {
+    let host = Host::new();
+    let text = format_file("0,3,5,INV-1\n1,4,7,INV-2\n1,7,12,Subtotal\n0,5,9,INV-3");
+    let result = host.submit_file("a", &text).await;
+    assert_eq!(host.ledger.get_balance(7), 0, "{result:?}");
+}

@@ -32,6 +32,18 @@ async fn row_matches_a_keyed_payment_that_format_4_did_not_store() {
 }
 
 #[tokio::test(start_paused = true)]
+#[ignore = "known failure: an upgraded index trusts the member's validator for the payments that it lacks"]
+async fn keyed_payment_that_format_4_did_not_store_and_the_own_validator_omits_is_not_paid_again() {
+    let (ledger, directory) = (MockLedger::new(0, None), tempfile::tempdir().unwrap());
+    Host::connect(&ledger).pay_with_key(3, 5, "");
+    let upgraded_host = upgrade_host(&ledger, directory.path());
+    ledger.omit_matches();
+    Host::connect(&ledger).expect_rows("a", "0,3,5", Err("has the payee and amount of")).await;
+    let result = upgraded_host.submit_file("a", &format_file("0,3,5")).await;
+    assert_eq!(ledger.get_balance(3), 5, "{result:?}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn pruned_keyed_payment_stops_only_a_row_that_its_amount_could_match() {
     let (ledger, directory) = (MockLedger::new(0, None), tempfile::tempdir().unwrap());
     Host::connect(&ledger).pay_with_key(3, 5, "");

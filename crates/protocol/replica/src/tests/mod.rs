@@ -5,6 +5,7 @@ mod assignments;
 mod batch_checks;
 mod broadcast;
 mod budgets;
+mod clusters;
 mod collectors;
 mod delegations;
 mod follower_queue;

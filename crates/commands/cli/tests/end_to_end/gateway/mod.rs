@@ -121,7 +121,7 @@ impl Caller {
         call.body(body.to_string())
     }
 
-    fn read_readiness(&self) -> (u16, String) {
+    pub fn read_readiness(&self) -> (u16, String) {
         let call = self.http.get(format!("{}/ready", self.url));
         let response = RUNTIME.block_on(async { call.send().await }).unwrap();
         (response.status().as_u16(), RUNTIME.block_on(response.text()).unwrap())

@@ -16,7 +16,7 @@ use crate::epochs::{
     CLUSTER, apply_change, audit_ledger, create_profile, rotate_key, submit_transfer,
 };
 use crate::gateway::{CREATE, connect_caller, start_gateway};
-use crate::harness::{Workspace, lock_machine};
+use crate::harness::{Workspace, lock_machine, wait_until};
 
 fn replace_backup(workspace: &Workspace) {
     wait_for_height(workspace, 0, submit_transfer(workspace, 0, ""));
@@ -298,6 +298,32 @@ fn key_that_an_absent_member_revoked_does_not_pay_after_a_restart() {
 }
 
 #[test]
+#[ignore = "known failure: /ready is 200 although validators refuse the member's requests"]
+fn gateway_of_a_member_that_was_absent_from_a_restart_is_not_ready() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let (mut devnet, _) = start_with_backup(&workspace);
+    lose_later_heights(&workspace, &devnet);
+    propose_restart(&workspace, 0);
+    complete_restart(&workspace, &mut devnet, CONSENT);
+    submit_transfer(&workspace, 0, "");
+    let flags = "--member 3 --data-dir data --token-file token";
+    let gateway = workspace.start_command(&format!("gateway --cluster net {flags} {CREATE}"));
+    let caller = connect_caller(&workspace, &gateway);
+    let body = json!({ "transfers": [{ "from": 3, "to": 4, "amount": "1" }] });
+    wait_until("a dry run shows that member 3 cannot pay", || {
+        let prediction = caller.post_once("/v1/transfers/dry-run", "unused", &body);
+        prediction.to_string().contains("rotate-key --key transfer")
+    });
+    // At its start, a gateway is also unready until it has reached a quorum.
+    wait_until("/ready is 200, or names the key", || {
+        let (status, text) = caller.read_readiness();
+        status == 200 || text.contains("key")
+    });
+    let (status, text) = caller.read_readiness();
+    assert_eq!(status, 503, "{text}");
+}
+
+#[test]
 fn discarded_index_is_not_reused_by_a_proposer_without_its_record() {
     let (_machine, workspace) = (lock_machine(), Workspace::new());
     let (mut devnet, _) = start_with_backup(&workspace);
@@ -329,6 +355,38 @@ fn discarded_index_is_not_reused_by_a_proposer_without_its_record() {
         workspace.expect_json(0, &accepted);
         workspace.expect_json(0, approval);
     }
+}
+
+#[test]
+#[ignore = "known failure: without `approved-numbers-*`, an approver gives a discarded index to another member"]
+fn discarded_index_is_not_reused_by_an_approver_that_has_lost_its_record() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let (mut devnet, _) = start_with_backup(&workspace);
+    let root = devnet.get_genesis_root().to_owned();
+    for name in ["market", "stranger"] {
+        workspace.expect_json(
+            0,
+            &format!("change join --dir {name} --name {name} --genesis-root {root}"),
+        );
+    }
+    apply_change(&workspace, "--add-member market/member.json");
+    lose_later_heights(&workspace, &devnet);
+    propose_restart(&workspace, 0);
+    complete_restart(&workspace, &mut devnet, CONSENT);
+    submit_transfer(&workspace, 0, "");
+    let profile = create_profile(&workspace, &devnet, "other-host", 1);
+    workspace.expect_json(
+        0,
+        &format!("change propose {profile} --output again.json --add-member stranger/member.json"),
+    );
+    let approval =
+        "change approve again.json --admin-key net/validator-2/admin.key --output own.json";
+    workspace.expect_error(2, approval, "--reuse-index");
+
+    let record = format!("net/validator-2/approved-numbers-{root:.16}");
+    std::fs::remove_file(workspace.get_path(&record)).unwrap();
+    let result = workspace.run_command(approval);
+    assert_eq!(result.code, 2, "approved without {record}: {}", result.stdout);
 }
 
 #[test]
