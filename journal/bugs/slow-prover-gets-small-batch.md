@@ -14,5 +14,9 @@
 | **While at most 4,096 operations wait** | 0; 1,070 ms | The geometric mean of p99 changed by +1% and -1% on two sets of seeds after a crash, and by -3% under collusion, with standard errors of 3 to 4% |
 
 With the chosen rule, a crash missed G3 on 30 of 96 seeds, against 28 without it. Collusion missed G3 on 1 of 48 against 2, and G2 on 1 against 2. On one seed its p99 rose from 8 to 18 s; the worst before was 9 s.
+Under junk proofs, G3 was missed on 12 of 48 seeds against 15.
+
+On one machine with four real validators, this change and [that of small batches](small-batches-hide-backlog.md) had a p99 of 241, 233 and 216 ms, alternating with 208, 206 and 239 without them.
+The median is higher, but within the earlier build's range, so three runs neither show nor exclude a cost.
 
 **Tests.** `v2_batch_waits_for_a_faster_prover_unless_that_costs_capacity`. Slow provers are again within the settled limits of `five_faulty_of_sixteen_replace_no_honest_leader_and_leave_evidence_or_bans`.
