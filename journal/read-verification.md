@@ -31,4 +31,6 @@ A statement, the past balance of one account, and the completeness of a search h
 **Decision.** One other validator must give the same page, or a part of it, which is then the result. Up to four are asked in turn. If none confirms the page and one contradicts it, f + 1 decide.
 So the own validator cannot change a read alone, and faulty others can force the expensive case only if all four are faulty. The cost is a second computation of each page, after the first, and up to half of the timeout if the others are silent. It was not measured.
 
-The own validator's answer still stands if those four are down or have pruned it, and a second faulty validator can confirm a false one. A caller that needs the proof can have it today: `feed --account` and `--reference-prefix` filter the proved feed, and `balance --proof` checks a past balance against the state root.
+A part is the result only if more witnesses give a page than have pruned it, or [a faulty one could shorten every page](bugs/late-witness-shortens-pruned-search-for-ever.md). A witness that fails to confirm [is asked last](bugs/late-silent-witness-delays-every-page.md).
+
+The own validator's answer still stands if those four are down or half of them have pruned it, and a second faulty validator can confirm a false one. A caller that needs the proof can have it today: `feed --account` and `--reference-prefix` filter the proved feed, and `balance --proof` checks a past balance against the state root.

@@ -68,6 +68,8 @@ impl HistoryReader {
         }
         let reader = Self { trusted_validator: None, ..self.clone() };
         match reader.collect_answers(path, is_prefix, Instant::now() + self.timeout).await? {
+            // The trusted validator counts towards a prefix, so faulty ones may have chosen its end.
+            Agreement::Reached(Ok(agreed)) if is_prefix(&agreed, &value) => Ok(value),
             Agreement::Reached(answer) => answer.map_err(ClientError::Refused),
             // Otherwise one faulty validator could deny the heights that only the trusted one keeps.
             Agreement::Pruned { .. } => Ok(value),

@@ -30,6 +30,7 @@ use self::feed_cache::FeedCache;
 pub use self::filter::{Direction, FeedFilter, FeedStart};
 pub use self::past::PeriodHeights;
 pub use self::period::{Day, LedgerPoint, Period, PeriodError, Rfc3339Time, Zone};
+use self::witness::WitnessFailures;
 use crate::{Client, ClientError};
 
 /// Cheap to clone.
@@ -45,6 +46,7 @@ pub struct HistoryReader {
     /// Held by the one call that waits at a validator for the next height, on behalf of all.
     height_poll: Arc<Mutex<()>>,
     feed_cache: Arc<FeedCache>,
+    witness_failures: Arc<WitnessFailures>,
 }
 
 impl HistoryReader {
@@ -64,6 +66,7 @@ impl HistoryReader {
             timeout,
             height_poll: Arc::default(),
             feed_cache: Arc::default(),
+            witness_failures: Arc::default(),
         }
     }
 

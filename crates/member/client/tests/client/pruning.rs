@@ -26,6 +26,7 @@ use tokio::net::{TcpListener, TcpStream};
 use self::Mock::*;
 
 const LAST_HEIGHT: Height = Height(1_000_000);
+const ABSENT_ACCOUNT: AccountId = AccountId(999_999);
 const LONG_TIMEOUT: Duration = Duration::from_secs(3600);
 
 #[derive(Clone, Copy, Debug)]
@@ -38,12 +39,19 @@ enum Mock {
     Evades,
     /// Knows no account.
     Behind,
+    /// Ends each page one index after its start.
+    Shortens,
+    /// Like `Shortens`, but its first page contradicts the others. Counts its calls.
+    Equivocates(&'static AtomicUsize),
+    /// Like `Silent`, and counts its calls.
+    Withholds(&'static AtomicUsize),
     Silent,
     Down,
 }
 
 async fn serve_feed(mock: Mock, query: HashMap<String, String>) -> Response {
-    let Height(height) = query["cursor"].parse::<Cursor>().unwrap().height.max(Height(1));
+    let start = query["cursor"].parse::<Cursor>().unwrap();
+    let Height(height) = start.height.max(Height(1));
     let first_height = match mock {
         Keeps(first_height) => first_height,
         Slow(first_height) => {
@@ -51,6 +59,11 @@ async fn serve_feed(mock: Mock, query: HashMap<String, String>) -> Response {
             first_height
         }
         Evades => height + 1,
+        Shortens | Equivocates(_) => 1,
+        Withholds(call_count) => {
+            call_count.fetch_add(1, Ordering::Relaxed);
+            std::future::pending().await
+        }
         Silent => std::future::pending().await,
         Down | Behind => return StatusCode::BAD_GATEWAY.into_response(),
     };
@@ -59,7 +72,11 @@ async fn serve_feed(mock: Mock, query: HashMap<String, String>) -> Response {
         let first_height = Some(Height(first_height));
         return (StatusCode::GONE, Json(Problem { first_height, ..problem })).into_response();
     }
-    let next_cursor = Cursor { height: LAST_HEIGHT.max(Height(height + 1)), index: 0 };
+    let next_cursor = match mock {
+        Equivocates(call_count) if call_count.fetch_add(1, Ordering::Relaxed) == 0 => start,
+        Shortens | Equivocates(_) => Cursor { index: start.index + 1, ..start },
+        _ => Cursor { height: LAST_HEIGHT.max(Height(height + 1)), index: 0 },
+    };
     let (entries, is_caught_up) = (Vec::new(), next_cursor.height > LAST_HEIGHT);
     let next_cursor = next_cursor.on_timeline(Default::default());
     Json(FeedPage { entries, next_cursor, height: LAST_HEIGHT, is_caught_up, pruned_height: None })
@@ -81,6 +98,8 @@ async fn start_reader(mocks: [Mock; 4], timeout: Duration) -> (Client, HistoryRe
     let (ledger, honest, _) = start_ledger([Behaviour::Honest; 4]).await;
     let proof_path = paths::format_account_proof(AccountId(1));
     let proof = honest.endpoints()[0].get_bytes(&proof_path, 1 << 20).await.unwrap();
+    let absence_path = paths::format_account_proof(ABSENT_ACCOUNT);
+    let absence = honest.endpoints()[0].get_bytes(&absence_path, 1 << 20).await.unwrap();
     let epochs_path = paths::format_epochs(Epoch(0));
     let epochs = honest.endpoints()[0].get_bytes(&epochs_path, 1 << 20).await.unwrap();
     let mut urls = Vec::new();
@@ -90,6 +109,7 @@ async fn start_reader(mocks: [Mock; 4], timeout: Duration) -> (Client, HistoryRe
         let router = Router::new()
             .route(paths::FEED, get(move |Query(query)| serve_feed(mock, query)))
             .route(&proof_path, get(proof.clone()))
+            .route(&absence_path, get(absence.clone()))
             .route(paths::EPOCHS, get(epochs.clone()))
             .route(paths::STATEMENT, get(move || serve_statement(mock)))
             .route(paths::CERTIFICATE, get("junk"));
@@ -181,6 +201,50 @@ async fn trusted_validator_that_is_behind_does_not_make_an_account_unknown() {
     // The account's proof is of height 0.
     client.discard_verified_height(LAST_HEIGHT, Height(0));
     let query = StatementQuery { to_height: Some(Height(0)), ..StatementQuery::default() };
+    assert_eq!(reader.read_statement(AccountId(1), query).await.unwrap().owner, MemberIndex(1));
+}
+
+/// The position at which the first page of a search from genesis ends.
+async fn read_page_end(reader: &HistoryReader) -> Cursor {
+    let start = Cursor { height: Height(1), index: 0 };
+    search_from(reader, Some(start)).await.unwrap().next_cursor.position
+}
+
+#[tokio::test]
+async fn faulty_witness_does_not_shorten_a_page_that_the_others_have_pruned() {
+    static CALL_COUNT: AtomicUsize = AtomicUsize::new(0);
+    for mocks in [
+        [Keeps(1), Keeps(6), Keeps(6), Shortens],
+        [Keeps(1), Keeps(6), Down, Shortens],
+        [Keeps(1), Keeps(6), Keeps(6), Equivocates(&CALL_COUNT)],
+    ] {
+        let (_, reader) = start_reader(mocks, LONG_TIMEOUT).await;
+        assert!(read_page_end(&reader).await.height >= LAST_HEIGHT, "{mocks:?}");
+    }
+}
+
+#[tokio::test]
+async fn silent_witness_is_not_asked_for_every_page() {
+    static CALL_COUNT: AtomicUsize = AtomicUsize::new(0);
+    for other in [Keeps(6), Keeps(1)] {
+        let mocks = [Keeps(1), other, other, Withholds(&CALL_COUNT)];
+        let (_, reader) = start_reader(mocks, Duration::from_secs(4)).await;
+        for _ in 0..3 {
+            read_page_end(&reader).await;
+        }
+        let call_count = CALL_COUNT.swap(0, Ordering::Relaxed);
+        assert!(call_count <= 1, "{call_count} calls with {other:?}");
+    }
+}
+
+#[tokio::test]
+async fn trusted_validator_does_not_invent_an_account() {
+    let (client, reader) = start_reader([Keeps(1), Behind, Behind, Behind], LONG_TIMEOUT).await;
+    client.discard_verified_height(LAST_HEIGHT, Height(0));
+    let query = StatementQuery { to_height: Some(Height(0)), ..StatementQuery::default() };
+    let error = reader.read_statement(ABSENT_ACCOUNT, query).await.unwrap_err();
+    assert!(error.to_string().contains(&ABSENT_ACCOUNT.0.to_string()), "{error}");
+    // Witnesses that are only behind do not hide an account.
     assert_eq!(reader.read_statement(AccountId(1), query).await.unwrap().owner, MemberIndex(1));
 }
 
