@@ -61,15 +61,17 @@ impl HistoryReader {
         value: T,
         is_prefix: PrefixTest<'_, T>,
     ) -> Result<T, ClientError> {
-        match self.confirm_answer(path, &value, is_prefix).await {
+        let is_mostly_pruned = match self.confirm_answer(path, &value, is_prefix).await {
             Confirmation::Confirmed | Confirmation::Unavailable => return Ok(value),
             Confirmation::Prefix(prefix) => return Ok(prefix),
-            Confirmation::Contradicted => {}
-        }
+            Confirmation::Contradicted { is_mostly_pruned } => is_mostly_pruned,
+        };
         let reader = Self { trusted_validator: None, ..self.clone() };
         match reader.collect_answers(path, is_prefix, Instant::now() + self.timeout).await? {
             // The trusted validator counts towards a prefix, so faulty ones may have chosen its end.
-            Agreement::Reached(Ok(agreed)) if is_prefix(&agreed, &value) => Ok(value),
+            Agreement::Reached(Ok(agreed)) if is_mostly_pruned && is_prefix(&agreed, &value) => {
+                Ok(value)
+            }
             Agreement::Reached(answer) => answer.map_err(ClientError::Refused),
             // Otherwise one faulty validator could deny the heights that only the trusted one keeps.
             Agreement::Pruned { .. } => Ok(value),

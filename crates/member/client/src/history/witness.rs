@@ -27,7 +27,10 @@ pub(super) enum Confirmation<T> {
     /// The longest part that one confirms.
     Prefix(T),
     /// No part is confirmed, and one gives another answer.
-    Contradicted,
+    Contradicted {
+        /// One has pruned the answer, and no more give a page than have pruned it.
+        is_mostly_pruned: bool,
+    },
     /// Those that were asked are down, or at least half of those that answered have pruned the answer.
     Unavailable,
 }
@@ -121,14 +124,14 @@ fn classify_answers<T>(
         Err(problem) => problem.code == ErrorCode::UnknownAccount,
     });
     // If the correct witnesses have pruned the page, a faulty one could end every page after one index.
-    let is_kept =
-        answers.iter().flatten().count() > answers.iter().filter(|it| is_pruned(it)).count();
+    let pruned_count = answers.iter().filter(|answer| is_pruned(answer)).count();
+    let is_mostly_pruned = pruned_count >= answers.iter().flatten().count().max(1);
     let prefixes = answers.into_iter().flatten().filter(|other| is_prefix(other, value));
     match prefixes
         .reduce(|longest, other| if is_prefix(&longest, &other) { other } else { longest })
     {
-        Some(prefix) if is_kept => Confirmation::Prefix(prefix),
-        _ if is_contradicted => Confirmation::Contradicted,
+        Some(prefix) if !is_mostly_pruned => Confirmation::Prefix(prefix),
+        _ if is_contradicted => Confirmation::Contradicted { is_mostly_pruned },
         _ => Confirmation::Unavailable,
     }
 }

@@ -43,6 +43,8 @@ enum Mock {
     Shortens,
     /// Like `Shortens`, but its first page contradicts the others. Counts its calls.
     Equivocates(&'static AtomicUsize),
+    /// Like `Equivocates`, but its first page is whole, with a false `is_caught_up`.
+    Retracts(&'static AtomicUsize),
     /// Like `Silent`, and counts its calls.
     Withholds(&'static AtomicUsize),
     Silent,
@@ -59,7 +61,7 @@ async fn serve_feed(mock: Mock, query: HashMap<String, String>) -> Response {
             first_height
         }
         Evades => height + 1,
-        Shortens | Equivocates(_) => 1,
+        Shortens | Equivocates(_) | Retracts(_) => 1,
         Withholds(call_count) => {
             call_count.fetch_add(1, Ordering::Relaxed);
             std::future::pending().await
@@ -74,10 +76,14 @@ async fn serve_feed(mock: Mock, query: HashMap<String, String>) -> Response {
     }
     let next_cursor = match mock {
         Equivocates(call_count) if call_count.fetch_add(1, Ordering::Relaxed) == 0 => start,
+        Retracts(call_count) if call_count.fetch_add(1, Ordering::Relaxed) > 0 => {
+            Cursor { index: start.index + 1, ..start }
+        }
         Shortens | Equivocates(_) => Cursor { index: start.index + 1, ..start },
         _ => Cursor { height: LAST_HEIGHT.max(Height(height + 1)), index: 0 },
     };
-    let (entries, is_caught_up) = (Vec::new(), next_cursor.height > LAST_HEIGHT);
+    let is_forged = matches!(mock, Retracts(_)) && next_cursor.height >= LAST_HEIGHT;
+    let (entries, is_caught_up) = (Vec::new(), is_forged || next_cursor.height > LAST_HEIGHT);
     let next_cursor = next_cursor.on_timeline(Default::default());
     Json(FeedPage { entries, next_cursor, height: LAST_HEIGHT, is_caught_up, pruned_height: None })
         .into_response()
@@ -221,6 +227,14 @@ async fn faulty_witness_does_not_shorten_a_page_that_the_others_have_pruned() {
         let (_, reader) = start_reader(mocks, LONG_TIMEOUT).await;
         assert!(read_page_end(&reader).await.height >= LAST_HEIGHT, "{mocks:?}");
     }
+}
+
+#[tokio::test]
+async fn contradicted_page_of_the_trusted_validator_is_cut_to_the_agreed_prefix() {
+    static CALL_COUNT: AtomicUsize = AtomicUsize::new(0);
+    let mocks = [Retracts(&CALL_COUNT), Keeps(1), Down, Down];
+    let (_, reader) = start_reader(mocks, LONG_TIMEOUT).await;
+    assert_eq!(read_page_end(&reader).await, Cursor { height: Height(1), index: 1 });
 }
 
 #[tokio::test]
