@@ -299,3 +299,75 @@ So the work goes first to the client's way around a slow validator, and then to 
 Catching up, state sync, a client's route and a voter's memory have changed, and were measured in the simulator and on one busy machine. Do they hold when a whole site is cut off or wiped at the peak load, and after a power loss of all?
 One machine lacks the cores for that load beside 25 validators that catch up. A quarter of the bed runs these faults for 4 minutes first, while there is time for fixes. The full bed then runs five faults for 12 minutes,
 because the shares of each peer's budget shrink with the number of validators. A quarter of the large bed takes 100,000 single requests a second.
+
+### The quarter bed: commit 2896143a
+
+100 validators on AVX-512 hosts saved all 7.5 million transfers of 250 s. Eight validators' final balances were equal; this run was not replayed.
+
+| Fault | Clients' p99, as the worst second of any load host | Validators |
+| --- | --- | --- |
+| All lose power | As before 7 s after the start | The restarted leader resigned, and its successor stayed |
+| 25 are cut off for 30 s | 280 to 340 ms from 5 s on | Ready after 8 s at the median, and 18 s on one starved host |
+| 25 lose their disks | Five seconds of 635 to 948 ms, as members returned to their validators | Ready after 15 s at the median, and 21 s at most |
+
+Offered 100,000 single requests a second, that build refused the excess, but two honest leaders with 2 vCPUs were replaced. [The leader's fair queue](member-window.md) was the cause.
+Commit eee6e673 then kept its leader for 45 s, saved 38,500 a second, refused the rest within 4.3 s and passed the replay. The first bed, with other processors, had saved 43,000 to 50,000. Neither bed's capacity was measured apart from the overload.
+
+### Tenth table: commit 2de55d0c against 798aa2b0
+
+400 validators, and **every host had AVX2 only**, so the ninth table is not comparable. Six runs of 25 s alternated, and every replay agreed. Each leader had 2 vCPUs. Its site follows from the genesis, and was not chosen.
+
+| Build | Leader's site; idle vCPUs of its 4 | p50, p99 and the worst member's p99, ms | Slowest 1%: until the cut; proving; until a quorum has verified; after the certificate | The worst host's steal, vCPUs |
+| --- | --- | --- | --- | --- |
+| 798aa2b0 | Inner; 0.63 | 300, 402, 455 | 151; 94; 57; 35 | 1.1 |
+| 2de55d0c | Outer; 0.96 | 261, 393, 702 | 98; 78; 116; 35 | 2.0 |
+| 798aa2b0 | Inner; 0.60 | 296, 445, 510 | 237; 85; 50; 27 | 1.9 |
+| 2de55d0c | Outer; 0.62 | 330, 546, 694 | 283; 123; 55; 35 | 2.0 |
+| 798aa2b0 | Outer; 0.92 | 270, 362, 567 | 132; 90; 51; 43 | 1.6 |
+| 2de55d0c | Outer | 250, 342, 406 | 94; 107; 71; 40 | 1.2 |
+
+**Without faults, the changes together gained nothing measurable.** p99 follows the idle time of the leader's host, and not the build. The ninth table's 122 ms after the certificate are absent from both builds here,
+so these runs do not show what the limit on secondary calls was worth. The limit on these hosts is about 210 ms, and the runs took 1.6 to 2.6 times that.
+
+| Third new run: ms from the cut, as the median over heights (and p99) | Half | 90% | Last |
+| --- | --- | --- | --- |
+| Has the batch | 32 (41) | 47 (60) | 228 (606) |
+| Has its QC | 88 (106) | 101 (125) | 544 (1,327) |
+| Has verified its proof | 124 (170) | 142 (191) | 802 (1,329) |
+| Has its finality certificate | 168 (214) | 180 (229) | 616 (1,396) |
+| Has finalized it | 176 (224) | 193 (245) | 1,096 (1,526) |
+
+In the first new run, the median voter computed for 19 ms a batch in jobs and on the replica thread, and for 3 on the peer threads. Those threads waited 19 ms for a core, and it was on disk for 13.
+The last validator finalized 1.0 to 1.1 s after the cut in all three new runs, against 0.4 to 0.9 s in the old ones. More batches a second or more steal may explain that; it was not traced.
+
+### Twelve minutes with faults
+
+[The manual](../docs/performance.md#results) has the figures. The ledger saved 21,365,437 of 21,600,000 transfers, and clients refused the others in the power loss and the partition of two sites. The replay equalled the balances of all 20 validators that were read, and no process exited by itself.
+
+- **Catching up works, but a cut-off site misses its 10 s.** Each of the 333 outages took one state sync. The wiped validators were all ready after 34 s; an earlier run of 798aa2b0 left six behind after 110 s.
+- **No lagging validator complained of an overdue report,** against 392 such complaints in that run. A site's absence no longer shows at its clients: two seconds at two load hosts exceeded 600 ms, by at most 26.
+- **The power loss got worse for G2.** Two leaders lost their terms after 4.3 and 2.0 s, by 719 complaints of overdue reports; that run had one resignation. Their hosts had 0.3 idle vCPUs, and spent 1.3 to 1.6 on niced work, which is probably aggregation or a prover's warm-up.
+  Whether the window, the credits or the slower processors cause this is unknown.
+- **Links were still paused,** at 22 validators, against 660 warnings. Most pauses fell in the backfill after the wipe. The harness had dropped the lines that name the peers.
+- **Voters' memory levels off** at a median of 448 to 494 MiB. For a minute after the restart, over a tenth held 1.5 GiB, probably for warmed-up provers.
+- **A crashed third** had a p99 of 1.2 s. It spared the leader and took whole machines, so it is not the earlier case of 4.4 s.
+
+### Fault rows of all changes together
+
+Simulated, with `case CASE --validators 16 --large-machines 8 --requests 100 --steal 100 --library-clients --duration 20 --seeds 48`. Each cell has f703c747 and then 4bd395a1. The clients' model changed with the library.
+
+| Case | Median settled p99, ms | Longest wait, s | Seeds that miss G2 | G3 | P8 |
+| --- | --- | --- | --- | --- | --- |
+| `crash` | 1,000; 926 | 2.3; 2.1 | 0; 0 | 13; 16 | 0; 0 |
+| `junk-proofs` | 939; 958 | 6.0; 3.4 | 0; 0 | 11; 15 | 6; 0 |
+| `colluding` | 905; 963 | 5.1; 4.0 | 0; 0 | 2; 1 | 4; 5 |
+| `flood` | 937; 951 | 13.6; 5.9 | 1; 0 | 13; 14 | 5; 5 |
+| `stall` | 493; 495 | 5.3; 5.2 | 0; 0 | 0; 0 | 0; 0 |
+
+The longest waits fell. G3 is missed on 46 runs instead of 39, which 48 seeds cannot tell from chance. With 400 validators, one of four seeds of `colluding` now replaces an honest leader, against none.
+
+### What stands in the way of 300 ms
+
+1. **A leader with 2 vCPUs.** Per batch it computes for 33 to 37 ms, and batches come every 35 to 39 ms. With under 0.7 idle vCPUs on its host, the slowest 1% wait 150 to 280 ms for the cut. [Its largest cost](voter-cpu.md) is the requests' signatures, which it must check.
+2. **The proof on AVX2.** A typical one takes 71 to 84 ms, against 48 with AVX-512, and the circuits are frozen.
+3. **With a third absent, the slowest honest machine.** [The timers cannot help](delay-and-honest-leaders.md).

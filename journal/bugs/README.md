@@ -553,7 +553,6 @@ Each entry has one bug: its trigger, its cause and the fix. An entry describes t
 - [After a restart, the approvers advised an index for a member that was never admitted](restart-advises-index-for-unadmitted-member.md)
 - [`change history` listed an undone admission like a kept key change](restart-history-lists-undone-admission.md)
 - [A retired range could block every later restart, or every opening](restart-range-refused-for-ever.md)
-- [Repeating a creation that had renewed a mandate leaves it live](restart-repeat-of-renewal-revives-mandate.md)
 - [Repeating every key after a restart left a grant live that had been ended](restart-repeat-revives-ended-grant.md)
 - [49 peers heard nothing from a running validator for 2.7 s](silent-running-validator.md)
 - [A flood of single-transfer requests got neither a result nor a refusal](single-requests-overload-the-ledger.md)
@@ -565,3 +564,13 @@ Each entry has one bug: its trigger, its cause and the fix. An entry describes t
 - [`submit` reported a row as unsent that an earlier attempt then paid](submit-reports-row-in-flight-as-refused.md)
 - [Subtotals that summed the accounts were paid](subtotal-rows-with-summed-accounts-are-paid.md)
 - [The test of vote traffic was loosened](vote-traffic-test-was-loosened.md)
+- [With a third crashed, one seed's settled p99 exceeds 1.5 s](crashed-third-exceeds-settled-p99.md)
+- [The own validator could invent an account's statement](late-own-validator-invents-account.md)
+- [One silent witness added 2 s to every page](late-silent-witness-delays-every-page.md)
+- [One faulty witness made a search of pruned heights run without end](late-witness-shortens-pruned-search-for-ever.md)
+- [Under collusion, an honest leader outruns a slow voter that every quorum needs](leader-outruns-needed-voter.md)
+- [Honest leaders lose their terms after a power loss of all validators](leaders-replaced-after-power-loss.md)
+- [Validators pause honest links while wiped ones fetch old history](links-paused-during-backfill.md)
+- [Repeating a creation that had renewed a mandate left it live](restart-repeat-of-renewal-revives-mandate.md)
+- [Two sites that have adopted one label never part](sites-keep-a-shared-label.md)
+- [An upgraded index trusts the member's validator for earlier keyed payments](upgraded-index-trusts-own-validator.md)
