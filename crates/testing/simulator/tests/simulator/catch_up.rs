@@ -78,3 +78,27 @@ fn starved_validators_that_catch_up_do_not_help_a_faulty_third_to_replace_the_le
         report.term == 0 && !report.complaint_counts.contains_key(&ComplaintReason::OverdueReport)
     });
 }
+
+/// The validators are down for 8 s, so the next leader drains a backlog of small requests.
+#[test]
+#[ignore = "known failure: on 1 of 10 seeds, overdue reports replace the honest successor"]
+fn power_loss_of_all_validators_replaces_only_the_leader_that_restarted() {
+    let options = CaseOptions {
+        steal: Some(100),
+        library_clients: true,
+        requests: 5000,
+        large_machines: Some(12),
+        onset: 4,
+        duration: 22,
+        ..CaseOptions::new(64)
+    };
+    let create_scenario = |seed| {
+        let mut scenario = Case::Steady.create_scenario(&options, seed);
+        let machines = 0..scenario.count_machines();
+        let losses = machines.clone().map(|machine| (4000, Fault::PowerLoss(machine)));
+        let restarts = machines.map(|machine| (12_000, Fault::Restart(machine)));
+        scenario.faults = losses.chain(restarts).collect();
+        scenario
+    };
+    check_seeds(10, create_scenario, |_, report| report.term <= 1);
+}
