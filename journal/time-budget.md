@@ -371,3 +371,9 @@ The longest waits fell. G3 is missed on 46 runs instead of 39, which 48 seeds ca
 1. **A leader with 2 vCPUs.** Per batch it computes for 33 to 37 ms, and batches come every 35 to 39 ms. With under 0.7 idle vCPUs on its host, the slowest 1% wait 150 to 280 ms for the cut. [Its largest cost](voter-cpu.md) is the requests' signatures, which it must check.
 2. **The proof on AVX2.** A typical one takes 71 to 84 ms, against 48 with AVX-512, and the circuits are frozen.
 3. **With a third absent, the slowest honest machine.** [The timers cannot help](delay-and-honest-leaders.md).
+
+### One machine became slower
+
+In [five alternating pairs](../docs/performance.md#results) with equal CPU steal, commit 3484a4d6 had a p99 that was 20 to 49 ms higher than that of 798aa2b0, every time. In the three pairs without steal, the worst second of the first 10 s had
+349, 300 and 299 ms against 324, 219 and 227, and the last quarter a p99 of 235, 197 and 191 ms against 207, 206 and 214. So most of the loss is beside the genesis proof, while provers are cold.
+The allocator, the aggregation's throttle and the leader's wait for a prover all changed, and each had seemed free within the noise of three pairs. An earlier series of four pairs had too unequal steal to show anything.
