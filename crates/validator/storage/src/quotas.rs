@@ -20,7 +20,7 @@ use crate::snapshot::DAMAGED_SUFFIX;
 use crate::{Progress, Result, Snapshot, Storage, StorageError};
 
 pub(crate) const QUOTAS_NAME: &str = "quotas";
-/// Each costs one hash of all quotas.
+/// Those of one round of the search. Each costs one hash of all quotas.
 const MAX_SEARCHED_CANDIDATES: usize = 100_000;
 
 /// The state before a seal that sets quotas.
@@ -103,14 +103,15 @@ impl Storage {
     }
 
     /// Stores the first of `candidates` that gives the certified state root before `seal`, and returns
-    /// whether there is one. `current` is a later state. With `should_search`, it also tries the
-    /// possible numbers of opened accounts, as data of an earlier release may have no other source.
+    /// whether there is one. `current` is a later state. It also tries some possible numbers of opened
+    /// accounts from `search_index` on, as data of an earlier release may have no other source. It advances
+    /// that index, and clears it after the last combination.
     pub fn select_replaced_quotas(
         &self,
         epochs: &EpochHistory,
         mut current: Snapshot,
         seal: &FinalityHeader,
-        (mut candidates, should_search): (Vec<Vec<u32>>, bool),
+        (mut candidates, search_index): (Vec<Vec<u32>>, &mut Option<usize>),
         progress: Progress,
     ) -> Result<bool> {
         let (start_height, height) = (current.height, seal.height.previous());
@@ -132,14 +133,20 @@ impl Storage {
             ids.filter(|&id| grants.iter().all(|grant| grant.count_opened(id) <= grant.quota))
                 .collect_vec()
         });
-        let searched = first_ids.multi_cartesian_product().map(|first_ids| {
+        let first_ids = first_ids.collect_vec();
+        let combination_count = first_ids.iter().map(Vec::len).fold(1, usize::saturating_mul);
+        let indexes = search_index.map_or(0..0, |start| {
+            start..combination_count.min(start.saturating_add(MAX_SEARCHED_CANDIDATES))
+        });
+        let searched = indexes.clone().map(|mut index| {
             let mut quotas = quotas.clone();
-            for (grants, first_id) in groups.values().zip(first_ids) {
+            for (grants, ids) in groups.values().zip(&first_ids) {
+                let first_id = ids[index % ids.len()];
                 grants.iter().for_each(|grant| grant.restore_quota(&mut quotas, first_id));
+                index /= ids.len();
             }
             quotas
         });
-        let searched = searched.take(if should_search { MAX_SEARCHED_CANDIDATES } else { 0 });
         for candidate in candidates.into_iter().chain(searched) {
             report_progress(progress, height)?;
             if state.compute_root_with_quotas(&candidate) == state_root {
@@ -147,6 +154,7 @@ impl Storage {
                 return Ok(true);
             }
         }
+        *search_index = search_index.and(Some(indexes.end)).filter(|&end| end < combination_count);
         Ok(false)
     }
 

@@ -1,6 +1,6 @@
 //! Restores the replaced quotas of a seal that this validator has not applied, or whose file is lost.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::ops::{ControlFlow, Range};
 use std::time::{Duration, Instant};
 
@@ -21,8 +21,8 @@ pub struct QuotaRepair {
     seals: Vec<FinalityHeader>,
     retry_at: Option<Instant>,
     retry_delay: Duration,
-    /// The seals for which the search has failed. It would fail again.
-    searched_heights: HashSet<Height>,
+    /// Where the search continues, by the height of the seal. `None` once it has tried every combination.
+    search_indexes: HashMap<Height, Option<usize>>,
 }
 
 impl QuotaRepair {
@@ -78,17 +78,17 @@ impl QuotaRepair {
             result => return Ok(result?),
         };
         let offered = client.collect_quotas(seal.height.previous())?;
-        let should_search = !self.searched_heights.contains(&seal.height);
-        if should_search || !offered.is_empty() {
+        let search_index = self.search_indexes.entry(seal.height).or_insert(Some(0));
+        if search_index.is_some() || !offered.is_empty() {
             let progress = |_| match is_interrupted() {
                 true => ControlFlow::Break(()),
                 false => ControlFlow::Continue(()),
             };
-            let sources = (offered, should_search);
+            let sources = (offered, search_index);
             if storage.select_replaced_quotas(epochs, current.clone(), seal, sources, &progress)? {
+                self.search_indexes.remove(&seal.height);
                 return Ok(());
             }
-            self.searched_heights.insert(seal.height);
         }
         Err(error.into())
     }

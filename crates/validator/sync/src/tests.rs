@@ -483,7 +483,7 @@ fn offered_quotas_are_accepted_only_with_the_certified_state_root() {
     // Each height opens one account.
     let (seal, quota) = (source.get_certificate(201).statement, 1000 - 200);
     let is_accepted = |offered: &[&[u32]]| loop {
-        let sources = (offered.iter().map(|quotas| quotas.to_vec()).collect(), false);
+        let sources = (offered.iter().map(|quotas| quotas.to_vec()).collect(), &mut None);
         let progress = |_| std::ops::ControlFlow::Continue(());
         let Source { storage, epochs, .. } = &source;
         match storage.select_replaced_quotas(epochs, current.clone(), &seal, sources, &progress) {

@@ -6,7 +6,6 @@ mod audits;
 mod forgeries;
 mod liars;
 mod mirror;
-mod pruned_quotas;
 mod quotas;
 pub mod requests;
 mod system_faults;

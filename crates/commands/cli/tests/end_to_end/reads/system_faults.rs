@@ -9,7 +9,7 @@ use crate::epochs::CLUSTER;
 use crate::harness::{BINARY, Devnet, Process, Workspace, lock_machine, wait_until};
 use crate::system_faults::start_wrapped_validators;
 
-pub(super) const LATER: &str = "env LD_PRELOAD=/usr/$LIB/faketime/libfaketimeMT.so.1 FAKETIME=+2d \
+const LATER: &str = "env LD_PRELOAD=/usr/$LIB/faketime/libfaketimeMT.so.1 FAKETIME=+2d \
                      FAKETIME_DONT_FAKE_MONOTONIC=1";
 
 fn run_wrapped(workspace: &Workspace, wrapper: &str, arguments: &str) -> Value {
@@ -18,7 +18,7 @@ fn run_wrapped(workspace: &Workspace, wrapper: &str, arguments: &str) -> Value {
 }
 
 /// Its validators prune their history once they run under `LATER`.
-pub(super) fn start_pruning_devnet(workspace: &Workspace) -> Devnet {
+fn start_pruning_devnet(workspace: &Workspace) -> Devnet {
     let settings = [
         "snapshot_interval_heights=1",
         "archive_dir='archives'",
@@ -30,24 +30,19 @@ pub(super) fn start_pruning_devnet(workspace: &Workspace) -> Devnet {
     workspace.start_devnet(&format!("--accounts 8 {settings}"))
 }
 
-pub(super) fn apply_wrapped_change(workspace: &Workspace, wrapper: &str, actions: &str) {
+fn apply_wrapped_change(workspace: &Workspace, wrapper: &str, actions: &str) {
     let propose = format!("change propose --cluster net --output change.json {actions}");
     run_wrapped(workspace, wrapper, &propose);
     run_wrapped(workspace, wrapper, &format!("change apply change.json {CLUSTER}"));
 }
 
 /// Returns the height of the opening.
-pub(super) fn open_wrapped_account(
-    workspace: &Workspace,
-    wrapper: &str,
-    member: u16,
-    key: &str,
-) -> Value {
+fn open_wrapped_account(workspace: &Workspace, wrapper: &str, member: u16, key: &str) -> Value {
     let command = format!("open-account {CLUSTER} --member {member} --key {key}");
     run_wrapped(workspace, wrapper, &command)["height"].clone()
 }
 
-pub(super) fn wait_until_pruned(devnet: &Devnet, index: usize, height: &Value) {
+fn wait_until_pruned(devnet: &Devnet, index: usize, height: &Value) {
     let http = reqwest::blocking::Client::builder().no_proxy().build().unwrap();
     let url = format!("{}/v1/headers?from={height}", devnet.get_field(index, "api_url"));
     wait_until(&format!("validator {index} has pruned height {height}"), || {
@@ -171,7 +166,7 @@ fn reader_with_a_fast_clock_lists_a_live_grant() {
 }
 
 /// Pauses the validators meanwhile, so that none supplies another.
-pub(super) fn delete_all_replaced_quotas(workspace: &Workspace, validators: &mut [Process; 4]) {
+fn delete_all_replaced_quotas(workspace: &Workspace, validators: &mut [Process; 4]) {
     for index in 0..4 {
         // The read waits until the validator has applied the last seal.
         run_wrapped(
@@ -311,4 +306,38 @@ fn reads_without_a_start_succeed_although_a_prune_overtakes_them() {
     wait_until_pruned(&devnet, 0, &heights[0]);
     while advance_height() < Some(to_height) {}
     assert_eq!(reads.map(|read| read.join().unwrap()), [200, 200]);
+}
+
+#[test]
+#[ignore = "needs the Debian package libfaketime"]
+fn past_balances_of_a_kept_height_are_read_without_replaced_quotas_and_archives() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let devnet = start_pruning_devnet(&workspace);
+    apply_wrapped_change(&workspace, "env", "--set-quota 2=500 --set-quota 3=500");
+    // The search has 401 candidates for each of the two quotas.
+    for member in [2, 3] {
+        let call = Call { operations: vec![Operation::OpenAccount; 400], ..Call::default() };
+        let mut request = create_request(call, 0, 110_000);
+        request.key.member = MemberIndex(member);
+        RequestSender::new(&workspace, &devnet, member).send_request(0, &request).unwrap().unwrap();
+        apply_wrapped_change(&workspace, "env", &format!("--set-quota {member}=600"));
+    }
+    let [pruned_height, ..] =
+        ["pruned", "next", "last"].map(|key| open_wrapped_account(&workspace, "env", 0, key));
+
+    let mut validators = start_wrapped_validators(&workspace, &devnet, |_| LATER.to_owned());
+    let height = open_wrapped_account(&workspace, LATER, 2, "kept");
+    open_wrapped_account(&workspace, LATER, 3, "undone");
+    apply_wrapped_change(&workspace, LATER, "--set-quota 2=100 --set-quota 3=100");
+    for index in 0..4 {
+        wait_until_pruned(&devnet, index, &pruned_height);
+        let directory = workspace.get_path(&format!("net/validator-{index}/archives"));
+        let paths = directory.read_dir().unwrap().map(|entry| entry.unwrap().path());
+        let archives = paths.filter(|path| path.extension() == Some("archive".as_ref()));
+        archives.for_each(|path| std::fs::remove_file(path).unwrap());
+    }
+    delete_all_replaced_quotas(&workspace, &mut validators);
+    let flags = format!("--validator 0 --at-height {height} --output all.csv --timeout 30");
+    let balances = format!("{LATER} {} balances --cluster net {flags}", *BINARY);
+    assert_eq!(workspace.start_process(balances.split(' ')).expect_json(0)["accounts"], 812);
 }
