@@ -13,7 +13,9 @@ use tokio::time::{MissedTickBehavior, interval};
 use crate::grouping::{GroupReceiver, MAX_REQUESTS_IN_FLIGHT};
 use crate::signer::may_be_outdated;
 use crate::window::{QUEUE_SCAN_INTERVAL, QueuedCost, SendWindow};
-use crate::{Client, ClientError, Completion, DEFAULT_EXPIRY, RequestSigner, get_unix_time_ms};
+use crate::{
+    Client, ClientError, Completion, DEFAULT_EXPIRY, RequestSigner, UnpaidProof, get_unix_time_ms,
+};
 
 #[derive(Clone, Copy, Debug)]
 pub struct BatcherConfig {
@@ -210,10 +212,9 @@ async fn send_requests(
             queued.is_some_and(|it| get_remaining(it).is_none()) || is_late(entry, now_ms)
         }
     };
-    // No request has these operations, so their result needs no evidence.
     let refuse_entry = |entry: Entry, now_ms| {
         let result = match is_late(&entry, now_ms) {
-            true => Ok(Completion::Expired),
+            true => Ok(UnpaidProof::from_unsent_call().into()),
             false => Err(ClientError::QueueTimeout(config.max_queue_delay)),
         };
         _ = entry.result.send(result);

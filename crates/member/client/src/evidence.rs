@@ -4,12 +4,13 @@
 //! No certificate shows that its height is the newest. A receipt does: a request is finalized above every
 //! height that was finalized before it was signed. So do the ordered heights of a quorum.
 
+use std::collections::HashMap;
 use std::future::pending;
 use std::time::Duration;
 
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use silverbrook_api::{NodeStatus, paths};
-use silverbrook_types::{Height, Operation};
+use silverbrook_types::{AbsenceStatement, Committee, Height, Operation, Signed, ValidatorIndex};
 use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::{
@@ -71,6 +72,23 @@ impl UnpaidProof {
         (timestamp_ms > expiry_ms).then_some(Self { height, scope })
     }
 
+    /// `None` unless a quorum of `committee` has signed `statements`, each of which says that one request has
+    /// expired without executing.
+    ///
+    /// `f + 1` statements would not do: this client may have missed a seal, and retired keys are not
+    /// guarded. With a quorum, a false expiry takes as many keys as a false receipt.
+    pub(crate) fn from_absence(
+        committee: &Committee,
+        statements: &HashMap<ValidatorIndex, Signed<AbsenceStatement>>,
+    ) -> Option<Self> {
+        let valid = statements.values().filter(|it| it.verify_signature(committee).is_ok());
+        if statements.len() < committee.quorum() || valid.count() < committee.quorum() {
+            return None;
+        }
+        let height = statements.values().map(|statement| statement.value.height).min()?;
+        Some(Self { height, scope: UnpaidScope::OwnAttempt })
+    }
+
     /// For a call whose requests a call that the ledger has saved by `height` excludes.
     pub fn from_conflict(height: Height) -> Self {
         Self { height, scope: UnpaidScope::OwnAttempt }
@@ -97,6 +115,13 @@ impl UnpaidProof {
 
     pub fn get_scope(self) -> UnpaidScope {
         self.scope
+    }
+}
+
+/// The only source of [`Completion::Expired`]. That variant has no field, because programs match it as a unit.
+impl From<UnpaidProof> for Completion {
+    fn from(_: UnpaidProof) -> Self {
+        Self::Expired
     }
 }
 

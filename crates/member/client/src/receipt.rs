@@ -15,8 +15,8 @@ use crate::certificates::SharedCertificate;
 pub enum Completion {
     /// Finalized, with an outcome for each operation. An outcome may be a rejection.
     Saved(SavedOperations),
-    /// More validators than may be faulty have signed that the request never executes. It is safe
-    /// to sign the operations again.
+    /// A quorum has signed that the request never executes, or a deadline passed before the operations were
+    /// signed. It is safe to sign them again.
     Expired,
     /// The operations may have executed, or may still execute. Pass `request` to
     /// [`Client::submit_request`](crate::Client::submit_request) to find out; signing them again may execute

@@ -21,8 +21,8 @@ use crate::failover::{LastError, Schedule, add_jitter};
 use crate::failures::Failures;
 use crate::transport::{MAX_SMALL_BODY_BYTES, UploadProgress};
 use crate::{
-    CallError, Client, ClientError, Completion, ProofError, SavedOperations, UnresolvedRequest,
-    VerifiedReceipt, get_unix_time_ms,
+    CallError, Client, ClientError, Completion, ProofError, SavedOperations, UnpaidProof,
+    UnresolvedRequest, VerifiedReceipt, get_unix_time_ms,
 };
 
 const PROBE_INTERVAL: Duration = Duration::from_secs(2);
@@ -31,6 +31,9 @@ const SLOW_LINK_PROBE_INTERVAL: Duration = Duration::from_secs(15);
 /// How often a sender that waits for the link checks whether the route has moved.
 const ROUTE_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 const RESOLUTION_RETRY_DELAY: Duration = Duration::from_secs(1);
+
+/// The receipt of a request, or the evidence that it never executes.
+type ProvedResult = Result<VerifiedReceipt, UnpaidProof>;
 
 pub(crate) struct Submission {
     pub(crate) signed: Arc<SignedRequest>,
@@ -61,9 +64,9 @@ impl Client {
         timeout: Duration,
     ) -> Completion {
         let UnresolvedRequest { signed, call_index } = request.into();
-        let completion = match self.resolve_request(signed.clone(), timeout).await {
-            Ok(Some(receipt)) => Completion::Saved(SavedOperations::new(receipt)),
-            Ok(None) => Completion::Expired,
+        let completion = match self.prove_result(signed.clone(), timeout).await {
+            Ok(Ok(receipt)) => Completion::Saved(SavedOperations::new(receipt)),
+            Ok(Err(proof)) => proof.into(),
             Err(error) => {
                 let request = UnresolvedRequest { signed: signed.clone(), call_index: None };
                 Completion::Unknown { request: request.into(), cause: error.to_string() }
@@ -82,6 +85,15 @@ impl Client {
         request: Arc<SignedRequest>,
         timeout: Duration,
     ) -> Result<Option<VerifiedReceipt>, ClientError> {
+        self.prove_result(request, timeout).await.map(Result::ok)
+    }
+
+    /// Like [`Self::resolve_request`], with the evidence of an expiry.
+    async fn prove_result(
+        &self,
+        request: Arc<SignedRequest>,
+        timeout: Duration,
+    ) -> Result<ProvedResult, ClientError> {
         let submission = Arc::new(Submission {
             digest: request.request.get_signing_digest(self.committee().genesis_root()),
             body: encode(&request).into(),
@@ -92,7 +104,7 @@ impl Client {
         let (last_error, mut failures) = (LastError::default(), Failures::default());
         let completion = async {
             match self.send_until_expiry(&submission, &last_error).await {
-                Some(receipt) => Ok(Some(receipt)),
+                Some(receipt) => Ok(Ok(receipt)),
                 None => {
                     Box::pin(self.resolve_expired(&submission, &last_error, &mut failures)).await
                 }
@@ -211,26 +223,27 @@ impl Client {
         submission: &Submission,
         last_error: &LastError,
         failures: &mut Failures,
-    ) -> Result<Option<VerifiedReceipt>, ClientError> {
+    ) -> Result<ProvedResult, ClientError> {
         loop {
             let epoch = self.epochs().get_latest().epoch();
-            if let Some(receipt) = self.collect_responses(submission, last_error, failures).await? {
-                return Ok(Some(receipt));
+            let result = self.collect_responses(submission, last_error, failures).await?;
+            if result.is_ok() {
+                return Ok(result);
             }
             self.refresh_epochs_from_all().await;
             if self.epochs().get_latest().epoch() == epoch {
-                return Ok(None);
+                return Ok(result);
             }
         }
     }
 
-    /// Asks all validators until one has the receipt or a quorum has signed its absence (`None`).
+    /// Asks all validators until one has the receipt or a quorum has signed its absence.
     async fn collect_responses(
         &self,
         submission: &Submission,
         last_error: &LastError,
         failures: &mut Failures,
-    ) -> Result<Option<VerifiedReceipt>, ClientError> {
+    ) -> Result<ProvedResult, ClientError> {
         let _permit = self.shared.resolution_permits.acquire().await;
         let ask_validator = |validator, delay| async move {
             sleep(add_jitter(delay)).await;
@@ -241,9 +254,12 @@ impl Client {
         let mut responses: FuturesUnordered<_> =
             validators.iter().map(|&validator| ask_validator(validator, Duration::ZERO)).collect();
         let mut statements = HashMap::new();
-        while !self.is_absence_proved(&statements) {
+        loop {
+            if let Some(proof) = UnpaidProof::from_absence(&self.committee(), &statements) {
+                return Ok(Err(proof));
+            }
             match responses.next().await {
-                Some((_, Ok(Response::Saved(receipt)))) => return Ok(Some(*receipt)),
+                Some((_, Ok(Response::Saved(receipt)))) => return Ok(Ok(*receipt)),
                 Some((_, Ok(Response::Absent(statement)))) => {
                     _ = statements.insert(statement.signer, statement)
                 }
@@ -258,19 +274,6 @@ impl Client {
                 None => std::future::pending().await,
             }
         }
-        Ok(None)
-    }
-
-    /// `f + 1` statements would not do: this client may have missed a seal, and retired keys are not
-    /// guarded. With a quorum, a false expiry takes as many keys as a false receipt.
-    fn is_absence_proved(
-        &self,
-        statements: &HashMap<ValidatorIndex, Signed<AbsenceStatement>>,
-    ) -> bool {
-        let committee = self.committee();
-        let valid =
-            statements.values().filter(|statement| statement.verify_signature(&committee).is_ok());
-        statements.len() >= committee.quorum() && valid.count() >= committee.quorum()
     }
 
     /// What follows the response is boxed, because every request in flight would otherwise hold its future.

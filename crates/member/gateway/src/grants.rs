@@ -27,7 +27,7 @@ use crate::keys::KeyAccess;
 use crate::reads::{MIN_READ_TIMEOUT, READ_TIMEOUT, describe_client_error};
 use crate::state::{Gateway, GatewayState};
 use crate::tokens::Token;
-use crate::writes::{Caller, KeyHeader, Saved};
+use crate::writes::{Caller, KeyHeader, Saved, convert_status};
 
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
@@ -125,7 +125,13 @@ async fn check_parties(
     gateway.submitter.confirm_height(READ_TIMEOUT).await.map_err(GatewayError::from)?;
     // The confirmed height may be a seal that admits the grantee.
     gateway.client.refresh_epochs().await;
-    check_once().await.map_err(describe_client_error)
+    match check_once().await {
+        Ok(()) => Ok(()),
+        Err(error) => {
+            let status = access.confirm_refusal(call, describe_client_error(error)).await?;
+            if status.is_in_use() { Ok(()) } else { convert_status(gateway, status).map(drop) }
+        }
+    }
 }
 
 /// End a grant

@@ -133,6 +133,28 @@ impl<'a> KeyAccess<'a> {
         convert_status(self.gateway, status)
     }
 
+    /// Follows a check of the ledger that has refused `call` with `problem`. An attempt on another gateway may have
+    /// caused what that check read, so this fails with `problem` only on a proof that the key is unpaid.
+    pub async fn confirm_refusal(
+        &self,
+        call: &Call,
+        mut problem: Problem,
+    ) -> Result<KeyStatus, Problem> {
+        let proof = match self.find_status(call).await? {
+            KeyStatus::Unused(proof)
+            | KeyStatus::Resolved(Resolution::Expired(proof) | Resolution::Refused(_, proof)) => {
+                proof
+            }
+            status => return Ok(status),
+        };
+        if problem.code == ErrorCode::InvalidRequest {
+            let height = proof.get_height();
+            problem.detail =
+                format!("no call has this key through height {height}, and {}", problem.detail);
+        }
+        Err(problem)
+    }
+
     /// Precedes an answer that calls the key unpaid, since `submit` may have paid under that name.
     pub async fn check_name_unused(&self) -> Result<(), Problem> {
         let height = self.gateway.submitter.confirm_height(READ_TIMEOUT).await;

@@ -53,11 +53,10 @@ impl RunNameFinder {
     }
 }
 
-pub fn describe_used_name(row_count: u64) -> Problem {
-    let detail = format!(
-        "the key names a run of `silverbrook submit`, which has paid {row_count} rows; repeat that \
-         command to get its result, or give a new payment a new key"
-    );
+/// Says nothing about the run's rows, whose accounts the token may lack.
+pub fn describe_used_name() -> Problem {
+    let detail = "the key names a run of `silverbrook submit`, which has paid; repeat that command to get its \
+                  result, or give a new payment a new key";
     Problem::new(ErrorCode::RequestConflict, detail)
 }
 
@@ -79,9 +78,7 @@ async fn answer_searches(
         let refusals = check.await;
         for (key_index, result) in results.into_iter().enumerate() {
             _ = result.send(match refusals.as_ref().map(|refusals| &refusals[key_index]) {
-                Ok(Some(FileRefusal::UsedName { row_count })) => {
-                    Err(describe_used_name(*row_count))
-                }
+                Ok(Some(FileRefusal::UsedName)) => Err(describe_used_name()),
                 Ok(Some(FileRefusal::Uncovered { end_ms })) => Err(describe_gap(*end_ms)),
                 Ok(Some(FileRefusal::Matches(_)) | None) => Ok(()),
                 Err(problem) => Err(problem.clone()),

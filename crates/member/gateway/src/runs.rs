@@ -17,10 +17,10 @@ use axum::response::{IntoResponse, Response};
 use serde::Deserialize;
 use silverbrook_api::server::{ProblemResponse, Query};
 use silverbrook_api::{ErrorCode, Problem, convert_wait};
-use silverbrook_client::{Rfc3339Time, UnpaidProof};
+use silverbrook_client::Rfc3339Time;
 use silverbrook_runs::{
-    ControlTotals, FileRefusal, LedgerTime, PayeeCache, PaymentFile, RowReport, RunError,
-    SavedCall, SavedIds, Turn, WOULD_APPLY, format_time, predict_file,
+    ControlTotals, FileRefusal, LedgerTime, PayeeCache, PaymentFile, RowMatch, RowReport, RunError,
+    SavedCall, SavedIds, TRUNCATED_ID_ADVICE, Turn, WOULD_APPLY, format_time, predict_file,
 };
 use silverbrook_submitter::{CallGuard, CallRecord, Resolution};
 use silverbrook_table::LineErrors;
@@ -251,18 +251,16 @@ impl Run {
     /// Checks the file at the current height. Returns `None` if `access` may now send it.
     async fn renew_guard(&self, access: &mut KeyAccess<'_>) -> Result<Option<RunOutcomes>> {
         let height = self.gateway.submitter.get_status().height;
-        let Some(prediction) = self.check_file(height, &mut access.guard).await.transpose() else {
-            return Ok(None);
+        let status = match self.check_file(height, &mut access.guard).await {
+            Ok(None) => return Ok(None),
+            Ok(Some(outcomes)) => match access.find_status(&self.call).await? {
+                status @ KeyStatus::Resolved(Resolution::Pruned) => status,
+                status if status.is_in_use() => status,
+                _ => return Ok(Some(RunOutcomes::Predicted(outcomes))),
+            },
+            Err(problem) => access.confirm_refusal(&self.call, problem).await?,
         };
-        let status = access.find_status(&self.call).await?;
-        if status.is_in_use() || matches!(status, KeyStatus::Resolved(Resolution::Pruned)) {
-            return self.convert_status(status).map(Some);
-        }
-        match (prediction, status) {
-            (Ok(outcomes), _) => Ok(Some(RunOutcomes::Predicted(outcomes))),
-            (Err(problem), KeyStatus::Unused(proof)) => Err(add_unpaid_proof(problem, proof)),
-            (Err(problem), _) => Err(problem),
-        }
+        self.convert_status(status).map(Some)
     }
 
     fn create_access(&self, timeout: Duration) -> KeyAccess<'_> {
@@ -434,8 +432,12 @@ fn describe_refusal(refusal: FileRefusal) -> Problem {
     match refusal {
         FileRefusal::Matches(matches) => {
             let mut errors = LineErrors::default();
-            for (line_number, height) in matches {
-                errors.push(line_number, format_args!("paid at height {height}"));
+            for RowMatch { line_number, height, may_have_truncated_id } in matches {
+                let advice = may_have_truncated_id.then(|| format!("; {TRUNCATED_ID_ADVICE}"));
+                errors.push(
+                    line_number,
+                    format_args!("paid at height {height}{}", advice.unwrap_or_default()),
+                );
             }
             let errors = errors.into_result().expect_err("there is a match");
             refuse_run(&format!(
@@ -443,23 +445,13 @@ fn describe_refusal(refusal: FileRefusal) -> Problem {
                  remove them, or give repeat=true and no paid id if they are new payments: {errors}"
             ))
         }
-        FileRefusal::UsedName { row_count } => describe_used_name(row_count),
+        FileRefusal::UsedName => describe_used_name(),
         FileRefusal::Uncovered { end_ms } => refuse_run(&format!(
             "the validators pruned the member's payments up to {} before this gateway read them, so a \
              row may repeat one; give ignore_pruned=true if none was paid by then",
             format_time(end_ms)
         )),
     }
-}
-
-/// Without a proof, a 422 says only that this call has sent nothing.
-fn add_unpaid_proof(mut problem: Problem, proof: UnpaidProof) -> Problem {
-    if problem.code == ErrorCode::InvalidRequest {
-        let height = proof.get_height();
-        problem.detail =
-            format!("no call has this key through height {height}, and {}", problem.detail);
-    }
-    problem
 }
 
 fn refuse_run(cause: &str) -> Problem {

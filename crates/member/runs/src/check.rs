@@ -122,6 +122,12 @@ impl<'a> PaymentCheck<'a> {
     ) -> Result<bool> {
         let searches_programs = self.is_compared_with_programs() && !self.expects_paid_rows;
         let mut has_changed = self.version.is_none();
+        if searches_programs
+            && self.programs.height == Height(0)
+            && self.programs.is_compared_by_amount()
+        {
+            index.retry_migrated_heights(ledger).await?;
+        }
         loop {
             if searches_programs && !self.is_confirmed {
                 ledger.confirm_height().await?;
@@ -412,8 +418,8 @@ async fn list_keyed_heights(
     })?;
     let mut ranges = Vec::new();
     // Formats 3 and 4 stored a keyed payment only if it had a reference.
-    let Progress { migrated_height, keyless_height, .. } = index.read_progress()?;
-    for row in file.rows.iter().filter(|_| migrated_height > Height(0)) {
+    let Progress { migrated_height, reread_height, keyless_height, .. } = index.read_progress()?;
+    for row in file.rows.iter().filter(|_| migrated_height.max(reread_height) > Height(0)) {
         let Some(fingerprint) = by_reference(row) else {
             ranges.push((Height(0), migrated_height));
             continue;

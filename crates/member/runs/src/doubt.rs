@@ -19,8 +19,8 @@ pub const NEW_NAME: &str = "NEW-NAME";
 const PRUNING_FLAG: &str = "--ignore-pruned-keys";
 const CHANGED_ID_ADVICE: &str = "a paid row is in this file under another id. A new name would pay it again: \
     first delete the paid rows from the file";
-const TRUNCATED_ID_ADVICE: &str = "the file ends in `id` without a line ending, so its last id may be \
-    truncated, and is not strict. End each complete file with a line ending";
+pub const TRUNCATED_ID_ADVICE: &str = "this file or an earlier one ends in `id` without a line ending, so its \
+    last id may be truncated. End each complete file with a line ending";
 pub(crate) const MAX_LISTED_ROWS: usize = 20;
 const MAX_LISTED_RUNS: usize = 5;
 
@@ -190,6 +190,10 @@ impl Doubt {
                 Rule::IdSpelling => "letters and numbers of the id",
                 Rule::Reference | Rule::Release1Reference => "payee and reference",
                 Rule::Amount => "payee and amount",
+                Rule::TruncatedId if saved.get_reference() == Reference::default() => {
+                    "payee and amount"
+                }
+                Rule::TruncatedId => "payee and reference",
             };
             let (row, payment) = (describe_row(*row_index), describe_transfer(index, saved)?);
             Ok(format!("{row} has the {fields} of a payment of {payment}"))
@@ -302,7 +306,7 @@ impl DoubtBuilder<'_> {
             self.file.rows.len()
         ));
         let runs = doubt.add_matches(self.index, matches, |index| self.describe_row(index))?;
-        if matches.iter().any(|found| self.file.rows[found.row_index].may_have_truncated_id) {
+        if matches.iter().any(|found| found.rule == Rule::TruncatedId) {
             doubt.details.push(TRUNCATED_ID_ADVICE.to_owned());
         }
         if !runs.is_empty() && self.run.row_count == 0 && self.file.origin.is_none() {

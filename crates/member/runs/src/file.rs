@@ -14,6 +14,7 @@ use silverbrook_types::{
 use crate::fingerprint::Fingerprint;
 use crate::matching::Class;
 use crate::payment::Payment;
+use crate::total_row::{find_total_row, has_total_label};
 use crate::{POSSIBLE_DUPLICATE, RunName};
 
 const SCHEMA: Schema = Schema {
@@ -69,6 +70,13 @@ pub(crate) struct Origin {
     checked: TimelineHeight,
 }
 
+/// How the rows so far have written a `linked` that is false.
+#[derive(Default)]
+struct LinkedSpellings {
+    has_word: bool,
+    has_empty_cell: bool,
+}
+
 impl PaymentFile {
     /// Fails unless the file has `totals`, the values of `--expect-total` and `--expect-rows`.
     pub fn parse(bytes: &[u8], totals: ControlTotals) -> Result<Self, String> {
@@ -88,6 +96,7 @@ impl PaymentFile {
     ) -> Result<Self, String> {
         let (mut first_origin, mut report_row, mut is_held) = (None, None, true);
         let has_totals = totals.amount.is_some() || totals.row_count.is_some();
+        let (mut total_labels, mut linked_spellings) = (Vec::new(), LinkedSpellings::default());
         let rows = parse_table_with_titles(bytes, SCHEMA, has_totals, |row| {
             is_held &= row.get_text("reason").starts_with(POSSIBLE_DUPLICATE);
             let origin = parse_origin(row)?;
@@ -100,13 +109,9 @@ impl PaymentFile {
                 report_row
                     .get_or_insert_with(|| (row.line_number, row.get_text("status").to_owned()));
             }
-            // The lost rows may be the rest of this row's linked group.
-            if !has_totals && row.is_unterminated("linked") && row.get_text("linked").is_empty() {
-                return Err(
-                    "the file ends before the value of `linked` without a line ending, so it may \
-                            be truncated; if the file is complete, add a line ending"
-                        .to_owned(),
-                );
+            if !has_totals {
+                total_labels.push(has_total_label(row));
+                linked_spellings.check_row(row)?;
             }
             parse_row(row, totals.amount.is_some())
         });
@@ -124,9 +129,12 @@ impl PaymentFile {
             ));
         }
         let origin = first_origin.flatten();
-        if let Some(row) = find_total_row(&rows).filter(|_| !has_totals && origin.is_none()) {
+        if !has_totals
+            && origin.is_none()
+            && let Some(row) = find_total_row(&rows, &total_labels)
+        {
             return Err(format!(
-                "line {}: `from`, `to` and `amount` are the sums of other rows, so this may be a total \
+                "line {}: `amount` is the sum of other rows, so this may be a total \
                  row; delete all such rows, or give the expected total or number of rows if it is a payment",
                 row.line_number
             ));
@@ -276,6 +284,21 @@ impl PaymentRow {
     }
 }
 
+impl LinkedSpellings {
+    /// Fails if `row` lacks a value that all earlier rows have, so that the rest of its group may be lost.
+    fn check_row(&mut self, row: &Row) -> Result<(), String> {
+        let is_empty = row.get_text("linked").is_empty();
+        if is_empty && row.is_unterminated("linked") && self.has_word && !self.has_empty_cell {
+            return Err("the file ends before the value of `linked`, which every other row has, so it may be \
+                        truncated; if the file is complete, add that value or a line ending"
+                .to_owned());
+        }
+        self.has_empty_cell |= is_empty;
+        self.has_word |= !is_empty && !row.parse_flag("linked")?;
+        Ok(())
+    }
+}
+
 /// `None` if `outcome` is no rejection of a transfer.
 pub fn explain_rejection(
     &Transfer { from, to, amount, .. }: &Transfer,
@@ -340,59 +363,6 @@ fn parse_row(row: &Row, has_control_total: bool) -> Result<PaymentRow, String> {
     let id = Some(marked_id.unwrap_or(&text)).filter(|id| !id.is_empty()).map(Box::from);
     let may_have_truncated_id = marked_id.is_some() || row.is_unterminated("id");
     Ok(PaymentRow { line_number, transfer, reference, id, may_have_truncated_id })
-}
-
-/// A row whose accounts and amount are the sums of at least two others, as when a spreadsheet has summed every column
-/// of numbers. A reference or id that differs from a payment's only in its digits is no label of a total.
-fn find_total_row(rows: &[PaymentRow]) -> Option<&PaymentRow> {
-    let list_labels = |row: &PaymentRow| {
-        let texts = [&row.reference.to_string(), row.id.as_deref().unwrap_or_default()];
-        texts.map(|text| text.replace(|it: char| !it.is_alphabetic(), ""))
-    };
-    let select_unlabelled = |totals: Vec<usize>| {
-        let total = &rows[*totals.last()?];
-        let labels = list_labels(total);
-        let is_similar = |(index, other): (usize, &PaymentRow)| {
-            totals.binary_search(&index).is_err()
-                && std::iter::zip(&labels, list_labels(other))
-                    .any(|(a, b)| *a == b && !b.is_empty())
-        };
-        (total.transfer.amount > Amount(0) && !rows.iter().enumerate().any(is_similar))
-            .then_some(total)
-    };
-    let sums = rows.iter().fold([0; 3], add_numbers);
-    let half = rows.iter().position(|row| add_numbers(add_numbers([0; 3], row), row) == sums);
-    select_unlabelled(Vec::from_iter(half.filter(|_| rows.len() > 2)))
-        .or_else(|| select_unlabelled(list_subtotals(rows)))
-}
-
-/// The indices of the rows that sum the rows since the last such row, or all earlier payments. Empty unless the file
-/// ends with one, since its first rows often have small numbers that add up by chance.
-fn list_subtotals(rows: &[PaymentRow]) -> Vec<usize> {
-    let (mut totals, mut has_sum) = (Vec::new(), false);
-    // The sums and the number of the payments since the last total, and of all.
-    let mut groups = [([0; 3], 0); 2];
-    for (index, row) in rows.iter().enumerate() {
-        match groups.iter().find(|(sums, _)| *sums == add_numbers([0; 3], row)) {
-            Some(&(_, row_count)) => {
-                totals.push(index);
-                (has_sum, groups[0]) = (has_sum || row_count > 1, ([0; 3], 0));
-            }
-            None => groups = groups.map(|(sums, count)| (add_numbers(sums, row), count + 1)),
-        }
-    }
-    if has_sum && groups[0].1 == 0 { totals } else { Vec::new() }
-}
-
-fn add_numbers(
-    [from, to, amount]: [u128; 3],
-    PaymentRow { transfer, .. }: &PaymentRow,
-) -> [u128; 3] {
-    [
-        from + u128::from(transfer.from.0),
-        to + u128::from(transfer.to.0),
-        amount + u128::from(transfer.amount.0),
-    ]
 }
 
 fn parse_origin(row: &Row) -> Result<Option<Origin>, String> {
@@ -493,6 +463,48 @@ mod tests {
     }
 
     #[test]
+    fn file_that_leaves_a_false_linked_empty_needs_no_line_ending() {
+        for rows in ["0,4,7,", "0,3,5,\n0,4,7,", "0,3,5,true\n0,4,7,", "0,2,1,no\n0,3,5,\n0,4,7,"] {
+            let result = parse_file(&format!("from,to,amount,linked\n{rows}"), None);
+            assert_eq!(result.map(|it| it.len()), Ok(rows.lines().count()), "{rows}");
+        }
+    }
+
+    #[test]
+    fn sum_of_adjacent_rows_is_refused_anywhere_if_it_has_a_total_label_or_lacks_a_reference() {
+        for (rows, expected_line) in [
+            ("0,3,5,Rent,\n0,3,5,TOTAL:,", Some(3)),
+            ("0,3,5,Rent,\n0,3,5,,", Some(3)),
+            ("0,3,5,,Acme\n0,3,5,,Gesamtergebnis", Some(3)),
+            ("0,3,5,A,\n0,3,5,A Total,\n1,4,7,B,\n1,4,7,B Total,\n1,7,12,Grand Total,", Some(3)),
+            ("0,9,1,A,\n0,3,5,B,\n1,4,7,C,\n1,7,12,,\n0,5,9,D,", Some(5)),
+            ("1,7,12,Sub-total,\n0,3,5,A,\n1,4,7,B,\n0,5,9,C,", Some(2)),
+            ("0,3,5,A,\n0,4,7,B,\n0,4,12,Total,", Some(4)),
+            ("0,3,5,January,\n0,3,5,February,", None),
+            ("0,3,5,Total 17,\n0,3,5,Total 18,", None),
+            ("0,3,5,A,\n0,4,5,Lump sum,", None),
+            ("0,3,5,A,\n0,3,5,Totalling,", None),
+            ("0,3,5,A,\n0,3,5,,\n0,4,9,,", None),
+            ("0,3,5,A,\n0,3,5,,\n0,4,9,B,", None),
+            ("0,3,5,,\n0,3,5,A,", None),
+            ("0,1,1,Ann,\n0,2,2,Bo,\n0,3,3,Cy,\n0,4,4,Di,", None),
+        ] {
+            let text = format!("from,to,amount,reference,name\n{rows}\n");
+            let error = parse_file(&text, None).err();
+            let expected = expected_line.map(|number| format!("line {number}"));
+            assert_eq!(
+                error.as_ref().and_then(|it| it.split(':').next()),
+                expected.as_deref(),
+                "{rows}"
+            );
+            let totals = ControlTotals { amount: None, row_count: Some(rows.lines().count()) };
+            assert!(PaymentFile::parse(text.as_bytes(), totals).is_ok(), "{rows}");
+        }
+        let text = "from,to,amount,id\n0,3,5,rent_1\n0,3,5,\n";
+        assert!(parse_file(text, None).unwrap_err().contains("total row"));
+    }
+
+    #[test]
     fn row_with_the_sums_of_the_others_is_refused_unless_it_is_shown_to_be_a_payment() {
         for (rows, is_refused) in [
             ("0,3,5,\n1,4,7,\n1,7,12,", true),
@@ -502,6 +514,9 @@ mod tests {
             ("0,3,5,\n1,4,7,\n0,7,12,", false),
             ("0,3,5,\n0,3,5,", false),
             ("0,1,1,\n0,2,2,\n0,3,3,\n0,4,4,", false),
+            ("0,1,2,\n0,1,2,\n0,2,4,\n0,3,4,\n0,3,4,\n0,5,8,", true),
+            ("0,3,8,\n0,3,8,\n0,1,2,\n0,1,2,\n0,2,4,", true),
+            ("0,1,1,\n0,2,2,\n0,3,3,\n0,4,4,\n0,5,5,", false),
             ("0,1,2,A\n0,2,6,B\n0,3,8,Total\n0,3,8,Total", true),
             ("0,1,1,A\n0,2,2,B\n0,3,3,Sum\n0,5,5,C\n0,5,5,Sum\n0,8,8,Total", true),
         ] {

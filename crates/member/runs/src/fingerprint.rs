@@ -34,6 +34,11 @@ impl Fingerprint {
     pub fn from_amount(transfer: &Transfer) -> Self {
         Self::compute("payee and amount", &(transfer.to, transfer.amount))
     }
+
+    /// Finds only those payments with this fingerprint whose id may be truncated.
+    pub fn mark_truncated_id(self) -> Self {
+        Self(!self.0 & !3)
+    }
 }
 
 pub(crate) fn get_prefix(key: KeyDigest) -> [u8; 8] {

@@ -15,11 +15,15 @@ use silverbrook_types::{Call, Height, KeyDigest, KeyedCall, KeyedRequest, Refere
 
 use crate::PaymentFile;
 use crate::fingerprint::Fingerprint;
+use crate::id_length::{IdLength, decode_lengths, encode_lengths};
+use crate::payment::Payment;
 use crate::record::{Checkpoint, Source};
 use crate::row_id::{IdKind, RecordedId, SHORT_KEY_BYTES};
 
 /// Also the most requests of a run in flight. Every writer of a lane must use the same value.
 const RUN_GUARD_COUNT: usize = 64;
+/// A gateway's file records its id lengths as row guards, which do not exclude each other.
+const FILE_LENGTH_SEED: KeyDigest = KeyDigest([0; 16]);
 
 /// What the ledger keeps with a checked payment of the lane `keys`.
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -50,6 +54,7 @@ pub(crate) struct CheckedCall {
     pub alias: Option<KeyDigest>,
     pub source: Source,
     pub attachment: Attachment,
+    pub id_lengths: Vec<IdLength>,
 }
 
 impl CheckedCall {
@@ -67,7 +72,8 @@ impl CheckedCall {
             };
             let alias = group.iter().find(|call| call.annotation == encode(&Annotation::Alias));
             let alias = alias.map(|call| call.key);
-            Some(Self { call: group[0].clone(), alias, source, attachment })
+            let id_lengths = decode_lengths(FILE_LENGTH_SEED, &group[1..]);
+            Some(Self { call: group[0].clone(), alias, source, attachment, id_lengths })
         })
     }
 }
@@ -120,10 +126,12 @@ pub(crate) fn create_file_guard(
         payment.rows.clone().map(|row_index| Some(payment.get_row_id(row_index)?.recorded))
     });
     let ids = Some(ids.collect_vec()).filter(|ids| ids.iter().any(Option::is_some));
+    let lengths = file.payments.iter().flat_map(Payment::iterate_id_lengths);
+    let length_keys = encode_lengths(FILE_LENGTH_SEED, lengths);
     CallGuard {
         stripes: (0..CallGuard::STRIPE_COUNT).collect(),
         checked_height,
-        row_keys: list_run_guards().into_iter().chain(reservation).collect(),
+        row_keys: list_run_guards().into_iter().chain(reservation).chain(length_keys).collect(),
         attachment: encode(&Attachment::File(ids.unwrap_or_default())),
     }
 }

@@ -3,10 +3,10 @@
 use silverbrook_submitter::{CallGuard, IdempotencyKey};
 use silverbrook_types::{Height, Transfer};
 
-use crate::check::{Identity, NameUse, PaymentCheck, Verdict, check_run_names};
+use crate::check::{Identity, PaymentCheck, Verdict, check_run_names};
 use crate::error::Result;
 use crate::guard::create_file_guard;
-use crate::matching::iterate_queries;
+use crate::matching::{Rule, iterate_queries};
 use crate::record::{Source, compute_position};
 use crate::{Index, Ledger, PaymentFile, SavedCall, Turn, Waivers};
 
@@ -19,12 +19,21 @@ pub struct FileCheck {
 
 #[derive(Debug, PartialEq, Eq)]
 pub enum FileRefusal {
-    /// The line number of each row that matches a payment, in file order, with that one's height.
-    Matches(Vec<(usize, Height)>),
-    /// The key names a run of `submit`, which has paid this many rows.
-    UsedName { row_count: u64 },
+    /// Each row that matches a payment, in file order.
+    Matches(Vec<RowMatch>),
+    /// The key names a run of `submit`, which has paid a row.
+    UsedName,
     /// The history through this Unix time is missing.
     Uncovered { end_ms: u64 },
+}
+
+#[derive(Debug, PartialEq, Eq)]
+pub struct RowMatch {
+    pub line_number: usize,
+    /// Of the earlier payment.
+    pub height: Height,
+    /// They match only because one of their ids may be truncated.
+    pub may_have_truncated_id: bool,
 }
 
 /// How the ids of a file compare with those that a saved call with its transfers has paid.
@@ -83,14 +92,13 @@ pub async fn check_unpaid_keys(
 
 fn convert_verdict(index: &Index, file: &PaymentFile, verdict: Verdict) -> Option<FileRefusal> {
     Some(match verdict {
-        Verdict::UsedName(name_use) => {
-            let row_count = if let NameUse::Run(run) = name_use { run.row_count } else { 0 };
-            FileRefusal::UsedName { row_count }
-        }
+        Verdict::UsedName(_) => FileRefusal::UsedName,
         Verdict::Compared(matches) | Verdict::Uncovered(_, matches) if !matches.is_empty() => {
-            let lines = matches
-                .iter()
-                .map(|it| (file.rows[it.row_index].line_number, it.saved.time.height));
+            let lines = matches.iter().map(|it| RowMatch {
+                line_number: file.rows[it.row_index].line_number,
+                height: it.saved.time.height,
+                may_have_truncated_id: it.rule == Rule::TruncatedId,
+            });
             FileRefusal::Matches(lines.collect())
         }
         Verdict::Uncovered(gap, _) => {

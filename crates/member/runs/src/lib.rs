@@ -21,6 +21,7 @@ mod fingerprint;
 #[cfg(test)]
 mod golden;
 mod guard;
+mod id_length;
 mod identity;
 mod index;
 mod keyed_file;
@@ -38,18 +39,23 @@ mod row_id;
 mod run;
 mod sender;
 mod spelling;
+mod total_row;
 mod turn;
 
 pub use call::{CallChecker, CallEnd, CallOptions, compute_call_key, generate_key};
 pub use check::Waivers;
 pub use client_ledger::ClientLedger;
 pub use concurrent::ConcurrentPayments;
-pub use doubt::{Choice, Doubt, Meaning, NEW_NAME, format_flags, format_key_flag, format_time};
+pub use doubt::{
+    Choice, Doubt, Meaning, NEW_NAME, TRUNCATED_ID_ADVICE, format_flags, format_key_flag,
+    format_time,
+};
 pub use error::RunError;
 pub use file::{ControlTotals, PaymentFile, PaymentRow, explain_rejection};
 pub use index::{Index, RunList, get_index_directory};
 pub use keyed_file::{
-    FileCheck, FileRefusal, SavedIds, check_keyed_file, check_unpaid_keys, compare_saved_ids,
+    FileCheck, FileRefusal, RowMatch, SavedIds, check_keyed_file, check_unpaid_keys,
+    compare_saved_ids,
 };
 pub use ledger::{AccountRead, Ledger, LedgerTime, Page};
 pub use name::RunName;

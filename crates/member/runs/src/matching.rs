@@ -5,7 +5,8 @@
 //! 2. the same payee and reference, unless both have strict ids or both have keys; or
 //! 3. the same payee and amount within 65 days, if one is a row, and one has neither a strict id nor a key.
 //!
-//! If one is a row, both references are compared as a payments file reads them.
+//! If one is a row, both references are compared as a payments file reads them. Two strict ids do not exempt
+//! their rows from rules 2 and 3 if one may be the other, truncated with its file.
 
 use std::collections::HashMap;
 use std::ops::ControlFlow;
@@ -44,6 +45,8 @@ pub(crate) enum Rule {
     /// Release 1 stored a reference as a number, without its leading zeros.
     Release1Reference,
     Amount,
+    /// Rule 2, or without a reference rule 3, for two strict ids of which one may be a truncation of the other.
+    TruncatedId,
 }
 
 #[derive(Clone)]
@@ -93,6 +96,7 @@ impl Class {
             Rule::Id | Rule::IdSpelling => true,
             Rule::Reference | Rule::Release1Reference => self != other || !is_identified(self),
             Rule::Amount => has_row && !(is_identified(self) && is_identified(other)),
+            Rule::TruncatedId => self == Self::StrictRow && other == Self::StrictRow,
         }
     }
 }
@@ -141,7 +145,9 @@ impl Matcher<'_> {
             index.check_fingerprints(queries.iter().map(|(query, _)| query.fingerprint))?;
         }
         let (mut matches, mut next_stored) = (Vec::new(), Some(Fingerprint(i64::MIN)));
-        for rows in queries.chunk_by(|left, right| left.0 == right.0) {
+        let is_shared =
+            |left: &Query, right: &Query| left == right && left.rule != Rule::TruncatedId;
+        for rows in queries.chunk_by(|left, right| is_shared(&left.0, &right.0)) {
             let query = rows[0].0;
             if let Some(index) = self.index
                 && next_stored.is_some_and(|stored| stored < query.fingerprint)
@@ -149,7 +155,7 @@ impl Matcher<'_> {
                 next_stored = index.seek_fingerprint(query.fingerprint)?;
             }
             let index = self.index.filter(|_| next_stored == Some(query.fingerprint));
-            if let Some(saved) = self.find_newest(query, index)? {
+            if let Some(saved) = self.find_newest(rows[0], index)? {
                 let create_match =
                     |&(_, row_index)| Match { row_index, rule: query.rule, saved: saved.clone() };
                 matches.extend(rows.iter().map(create_match));
@@ -162,15 +168,19 @@ impl Matcher<'_> {
 
     fn find_newest(
         &self,
-        query: Query,
+        (query, row_index): (Query, usize),
         index: Option<&Index>,
     ) -> Result<Option<Rc<SavedTransfer>>> {
+        let has_window = query.rule == Rule::Amount
+            || query.rule == Rule::TruncatedId
+                && self.file.rows[row_index].reference == Reference::default();
         let is_in_range = |saved: &SavedTransfer| {
             (query.rule == Rule::Id || saved.time.height > query.after)
-                && (query.rule != Rule::Amount || saved.time.timestamp_ms >= self.amount_start_ms)
+                && (!has_window || saved.time.timestamp_ms >= self.amount_start_ms)
         };
         let is_match = |saved: &SavedTransfer| {
             (query.rule != Rule::Release1Reference || saved.is_from_release_1())
+                && (query.rule != Rule::TruncatedId || self.may_have_same_id(row_index, saved))
                 && (self.is_included)(saved)
         };
         let mut found = Vec::new();
@@ -190,6 +200,22 @@ impl Matcher<'_> {
         }
         Ok(found.into_iter().max_by_key(|saved| saved.get_position()))
     }
+
+    /// Whether the strict id of the row or of `saved` may be a truncation of the other. A file that ends in its last
+    /// id has that row's whole reference.
+    fn may_have_same_id(&self, row_index: usize, saved: &SavedTransfer) -> bool {
+        let PaymentFile { rows, payments, .. } = self.file;
+        let payment = &payments[payments.partition_point(|it| it.rows.end <= row_index)];
+        let (row, saved_length) = (&rows[row_index], saved.get_id_length());
+        let is_saved_truncated = (row.id.as_deref().zip(saved.get_exact_id()))
+            .is_some_and(|(text, id)| saved_length.is_truncation_of(id.fingerprint, text));
+        // Otherwise one payment of an earlier release would match a standing order for good.
+        let is_comparable =
+            saved_length.is_known() || saved.time.timestamp_ms >= self.amount_start_ms;
+        let is_row_truncated = payment.get_id_length(row_index).may_be_truncation_of(saved_length);
+        saved.get_reference() == row.reference
+            && (is_saved_truncated || is_comparable && is_row_truncated)
+    }
 }
 
 /// The first timestamp within the 65 days of rule 3, at the timestamp `now_ms`. A time repair leaves timestamps
@@ -206,7 +232,8 @@ pub(crate) fn iterate_queries(
     let after = file.get_checked_height(payment);
     payment.rows.clone().flat_map(move |row_index| {
         let PaymentRow { transfer, reference, id, .. } = &file.rows[row_index];
-        let mut searches = vec![(Fingerprint::from_amount(transfer), Rule::Amount)];
+        let by_amount = Fingerprint::from_amount(transfer);
+        let mut searches = vec![(by_amount, Rule::Amount)];
         let by_reference = Fingerprint::from_reference(transfer, reference);
         searches.extend(by_reference.map(|it| (it, Rule::Reference)));
         let by_number = find_release_1_fingerprint(transfer, reference);
@@ -215,6 +242,12 @@ pub(crate) fn iterate_queries(
             let by_id = [id.recorded.fingerprint, compute_key_fingerprint(id.key)];
             searches.extend(by_id.map(|it| (it, Rule::Id)));
             searches.extend(id.list_spellings(text).into_iter().map(|it| (it, Rule::IdSpelling)));
+            let by_contents = by_reference.unwrap_or(by_amount);
+            if id.length.may_be_truncated() {
+                searches.push((by_contents, Rule::TruncatedId));
+            } else if id.recorded.is_strict {
+                searches.push((by_contents.mark_truncated_id(), Rule::TruncatedId));
+            }
         }
         let class = file.get_class(payment, row_index);
         (searches.into_iter())

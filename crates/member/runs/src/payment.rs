@@ -8,6 +8,7 @@ use itertools::Itertools;
 use silverbrook_types::{AccountId, Amount, Call, KeyDigest, Reference, Transfer, encode};
 use uuid::Uuid;
 
+use crate::id_length::IdLength;
 use crate::row_id::{IdKind, RowId, count_id_calls, encode_ids, join_digests};
 use crate::{PaymentRow, RunName};
 
@@ -56,6 +57,15 @@ impl Payment {
 
     pub fn iterate_row_ids(&self) -> impl Iterator<Item = &RowId> {
         self.row_ids.iter().flatten()
+    }
+
+    /// `row_index` counts the rows of the file.
+    pub fn get_id_length(&self, row_index: usize) -> IdLength {
+        self.get_row_id(row_index).map(|id| id.length).unwrap_or_default()
+    }
+
+    pub fn iterate_id_lengths(&self) -> impl Iterator<Item = IdLength> {
+        self.rows.clone().map(|row_index| self.get_id_length(row_index))
     }
 
     pub fn has_row_ids(&self) -> bool {
@@ -146,7 +156,9 @@ fn parse_row_id(row: &PaymentRow) -> Option<RowId> {
     let text = row.id.as_deref().filter(|text| parse_generated_id(text).is_none())?;
     let mut id = RowId::new(text);
     // The start of a strict id is often another strict id, but a UUID shows that it is complete.
-    id.recorded.is_strict &= !row.may_have_truncated_id || Uuid::try_parse(text).is_ok();
+    if id.recorded.is_strict && row.may_have_truncated_id && Uuid::try_parse(text).is_err() {
+        id.length = IdLength::new(text, true);
+    }
     Some(id)
 }
 

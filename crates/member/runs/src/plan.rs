@@ -226,7 +226,13 @@ fn find_identical_payment(
         [(id.recorded.fingerprint, Class::StrictRow), (compute_key_fingerprint(id.key), Class::Row)]
     {
         index.visit_transfers(fingerprint, class, |saved| {
-            if found.is_none() && saved.is_identical(row) && counted.insert(saved.get_position()) {
+            // The start of the row's id may be that of a complete earlier one.
+            let is_same_id = !id.length.may_be_truncated() || saved.get_id_length() == id.length;
+            if found.is_none()
+                && is_same_id
+                && saved.is_identical(row)
+                && counted.insert(saved.get_position())
+            {
                 found = Some(saved);
             }
             if found.is_some() { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }

@@ -3,7 +3,8 @@
 //! member's validator, and reads the verified feed unless that answer has a match for each.
 
 use std::cell::OnceCell;
-use std::collections::{BTreeSet, HashMap, HashSet};
+use std::collections::{HashMap, HashSet};
+use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -11,7 +12,7 @@ use itertools::Itertools;
 use silverbrook_api::{
     MAX_MATCHES_PER_QUERY, MAX_PAYMENT_QUERIES, PaymentQuery, PaymentSearch, normalize_reference,
 };
-use silverbrook_types::{FeedTransfer, Height, Lane, LaneLink, Reference, RequestId, Transfer};
+use silverbrook_types::{FeedTransfer, Height, Lane, LaneLink, Reference, Transfer};
 
 use crate::error::Result;
 use crate::fingerprint::Fingerprint;
@@ -41,8 +42,8 @@ pub(crate) struct ProgramPayments<'a> {
 /// Selects the unchecked payments of feed links, which it gets in ledger order.
 #[derive(Default)]
 pub(crate) struct UncheckedReader {
-    /// Those of the page of the lane `keys` that was read last.
-    requests: BTreeSet<(Height, RequestId)>,
+    /// The ascending positions of the operations of each call, in the page of the lane `keys` that was read last.
+    calls: Vec<Range<i64>>,
     end: Height,
 }
 
@@ -116,18 +117,19 @@ impl<'a> ProgramPayments<'a> {
         // Only an amount finds the payments that a migrated index lacks.
         if self.height < migrated_height && self.is_compared_by_amount() {
             let heights = (self.height, migrated_height);
-            has_changed = match self.search_validator(ledger, index, heights).await? {
-                Some(has_changed) => has_changed,
-                None => self.search_feed(ledger, index, heights, &|_| true).await?,
-            };
+            has_changed = self.search_feed(ledger, index, heights, &|_| true).await?;
             let start_ms = compute_amount_start_ms(&ledger.get_clock(), ledger.get_time_ms());
             self.gap.take_if(|gap| gap.timestamp_ms < start_ms);
             self.height = migrated_height;
         }
         let (hits, program_height) = index.find_program_hits(self.height, || {
-            let fingerprints = self.get_fingerprints().keys().copied();
-            let queries = fingerprints.cartesian_product([Class::Keyed, Class::Keyless]);
-            queries.filter(|&(fingerprint, class)| self.is_searched(fingerprint, class)).collect()
+            let queries = self.file.payments.iter().flat_map(|it| iterate_queries(self.file, it));
+            // The payment of a program has no id.
+            let queries = queries.map(|it| it.0).filter(|query| !query.rule.compares_ids());
+            (queries.cartesian_product([Class::Keyed, Class::Keyless]))
+                .filter(|&(query, class)| query.class.is_compared(class, query.rule))
+                .map(|(query, class)| (query.fingerprint, class))
+                .collect()
         })?;
         has_changed |= self.search_hits(ledger, index, hits, end).await?;
         let after = self.height.max(program_height);
@@ -186,7 +188,7 @@ impl<'a> ProgramPayments<'a> {
     }
 
     /// Whether a row can match a keyed payment by its amount.
-    fn is_compared_by_amount(&self) -> bool {
+    pub fn is_compared_by_amount(&self) -> bool {
         let mut classes = (self.file.payments.iter())
             .flat_map(|it| it.rows.clone().map(|row_index| self.file.get_class(it, row_index)));
         classes.any(|class| class.is_compared(Class::Keyed, Rule::Amount))
@@ -326,7 +328,7 @@ impl UncheckedReader {
             let source = if stored.contains(&compute_position(time.height, entry.index)) {
                 continue;
             } else if entry.request.member == member {
-                match self.has_request(ledger, time.height, entry.request.id).await? {
+                match self.has_key(ledger, time.height, entry.index).await? {
                     true => Source::Program,
                     false => Source::KeylessProgram,
                 }
@@ -340,20 +342,21 @@ impl UncheckedReader {
         Ok(payments)
     }
 
-    /// `height` is finalized, and never decreases between two calls.
-    async fn has_request(
-        &mut self,
-        ledger: &impl Ledger,
-        height: Height,
-        id: RequestId,
-    ) -> Result<bool> {
+    /// Whether the operation at `index` of `height` is in a call with a key. `height` is finalized, and never
+    /// decreases between two calls.
+    async fn has_key(&mut self, ledger: &impl Ledger, height: Height, index: u32) -> Result<bool> {
         while self.end < height {
             let page = ledger.read_lane(Lane::Keys, height.previous(), Duration::ZERO).await?;
-            let links = page.links.iter();
-            let requests =
-                links.flat_map(|link| link.entries.iter().map(|it| (link.height, it.id)));
-            *self = Self { requests: requests.collect(), end: page.end.height };
+            let calls = page.links.iter().flat_map(|link| {
+                link.entries.iter().flat_map(|request| &request.calls).map(|call| {
+                    let start = compute_position(link.height, call.first_index);
+                    start..start + call.outcomes.len() as i64
+                })
+            });
+            *self = Self { calls: calls.collect(), end: page.end.height };
         }
-        Ok(self.requests.contains(&(height, id)))
+        let position = compute_position(height, index);
+        let call = self.calls.get(self.calls.partition_point(|call| call.end <= position));
+        Ok(call.is_some_and(|call| call.contains(&position)))
     }
 }

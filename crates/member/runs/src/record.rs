@@ -14,6 +14,7 @@ use silverbrook_types::{
 };
 
 use crate::fingerprint::Fingerprint;
+use crate::id_length::IdLength;
 use crate::matching::Class;
 use crate::name::RunId;
 use crate::row_id::{IdKind, RecordedId, compute_key_fingerprint};
@@ -232,7 +233,19 @@ impl SavedTransfer {
     }
 
     pub fn get_exact_id(&self) -> Option<RecordedId> {
-        if let Some(IdKind::Exact(id)) = self.id_kind { Some(id) } else { None }
+        if let Some(IdKind::Exact(id) | IdKind::Measured(id, _)) = self.id_kind {
+            Some(id)
+        } else {
+            None
+        }
+    }
+
+    pub fn get_id_length(&self) -> IdLength {
+        if let Some(IdKind::Measured(_, length)) = self.id_kind {
+            length
+        } else {
+            IdLength::default()
+        }
     }
 
     pub fn get_class(&self) -> Class {
@@ -253,7 +266,7 @@ impl SavedTransfer {
         }
         let by_key = self.key.map(compute_key_fingerprint);
         let by_id = match self.id_kind {
-            Some(IdKind::Exact(id)) => [Some(id.fingerprint), None],
+            Some(IdKind::Exact(id) | IdKind::Measured(id, _)) => [Some(id.fingerprint), None],
             Some(IdKind::Spelling(id)) => [Some(id.fingerprint), by_key],
             Some(IdKind::StableKey | IdKind::UnstableKey) => {
                 [self.key.map(Fingerprint::from_digest), by_key]
@@ -261,8 +274,14 @@ impl SavedTransfer {
             Some(IdKind::Group) | None => [None; 2],
         };
         let by_reference = Fingerprint::from_reference(&self.transfer, &self.get_reference());
-        let by_amount = Some(Fingerprint::from_amount(&self.transfer));
-        by_id.into_iter().chain([by_reference, by_amount]).flatten().collect()
+        let by_amount = Fingerprint::from_amount(&self.transfer);
+        let by_truncated_id = (self.get_id_length().may_be_truncated())
+            .then(|| by_reference.unwrap_or(by_amount).mark_truncated_id());
+        by_id
+            .into_iter()
+            .chain([by_reference, Some(by_amount), by_truncated_id])
+            .flatten()
+            .collect()
     }
 }
 

@@ -10,6 +10,7 @@ use uuid::Uuid;
 use uuid::fmt::Hyphenated;
 
 use crate::fingerprint::{Fingerprint, get_prefix};
+use crate::id_length::IdLength;
 use crate::spelling::{compute_ascii_spelling, compute_unicode_spelling};
 
 /// A spreadsheet shows a longer number in exponent notation.
@@ -27,6 +28,7 @@ pub(crate) const SHORT_KEY_BYTES: usize = 10;
 pub(crate) struct RowId {
     pub key: KeyDigest,
     pub recorded: RecordedId,
+    pub length: IdLength,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -47,13 +49,25 @@ pub(crate) enum IdKind {
     Exact(RecordedId),
     /// The row has no id, but another row of its group has.
     Group,
+    /// Like `Exact`, with the length from the other calls of the request. Only the index stores this.
+    Measured(RecordedId, IdLength),
+}
+
+impl IdKind {
+    pub fn with_length(self, length: Option<&IdLength>) -> Self {
+        match (self, length) {
+            (Self::Exact(id), Some(&length)) if length.is_known() => Self::Measured(id, length),
+            _ => self,
+        }
+    }
 }
 
 impl RowId {
     pub fn new(text: &str) -> Self {
         let key = join_digests(compute_ascii_spelling(text), KeyDigest::compute("row id", &text));
-        let fingerprint = Fingerprint::compute("exact row id", &text.to_ascii_lowercase());
-        Self { key, recorded: RecordedId { fingerprint, is_strict: is_strict_id(text) } }
+        let (fingerprint, is_strict) = (compute_id_fingerprint(text), is_strict_id(text));
+        let length = if is_strict { IdLength::new(text, false) } else { IdLength::default() };
+        Self { key, recorded: RecordedId { fingerprint, is_strict }, length }
     }
 
     /// The fingerprints under which formats 3 and 4 may have recorded this id, whose text is `text`.
@@ -65,6 +79,10 @@ impl RowId {
             (false, _) => vec![Fingerprint::from_digest(compute_unicode_spelling(text)), damaged()],
         }
     }
+}
+
+pub(crate) fn compute_id_fingerprint(text: &str) -> Fingerprint {
+    Fingerprint::compute("exact row id", &text.to_ascii_lowercase())
 }
 
 /// Whether no spreadsheet or code page changes `text`: a short whole number, a UUID with hyphens, or a

@@ -19,6 +19,7 @@ use tokio::time::Instant;
 use crate::check::{NameUse, PaymentCheck, ProgramCall, find_program_call};
 use crate::error::Result;
 use crate::guard::list_run_guards;
+use crate::id_length::{IdLength, count_length_calls, encode_lengths};
 use crate::ledger::{advance_ledger_time, prove_missed_deadline, select_expiry_ms};
 use crate::name::RunId;
 use crate::payment::{Payment, create_empty_call};
@@ -428,6 +429,7 @@ impl<L: Ledger> RunPayment<'_, L> {
                     due.split_at(self.count_fitting_payments(due, header_calls.len() + 1));
                 let reservation = self.turn.get_reservation().filter(|_| due.is_empty());
                 header_calls.extend(reservation.map(create_empty_call));
+                header_calls.extend(self.create_length_calls(payments));
                 let calls = payments.iter().flat_map(|&index| self.create_calls(index));
                 sender.start_request(
                     (payments, guards),
@@ -508,13 +510,22 @@ impl<L: Ledger> RunPayment<'_, L> {
         payment.create_calls(self.file.get_rows(payment), self.result.keys[payment_index])
     }
 
+    /// The last calls of a request with `payments`.
+    fn create_length_calls(&self, payments: &[usize]) -> impl Iterator<Item = Call> + use<L> {
+        let lengths = payments.iter().flat_map(|&it| self.file.payments[it].iterate_id_lengths());
+        encode_lengths(self.result.keys[payments[0]], lengths).into_iter().map(create_empty_call)
+    }
+
     /// How many of `due` fit in one request beside `call_count` other calls.
     fn count_fitting_payments(&self, due: &[usize], mut call_count: usize) -> usize {
-        let mut row_count = 0;
+        let (mut row_count, mut has_lengths) = (0, false);
         let fitting = due.iter().map(|&index| &self.file.payments[index]).take_while(|payment| {
             row_count += payment.rows.len();
             call_count += payment.count_calls();
-            row_count <= MAX_REQUEST_OPERATIONS && call_count <= MAX_REQUEST_CALLS
+            has_lengths |= payment.iterate_id_lengths().any(IdLength::is_known);
+            let length_call_count = if has_lengths { count_length_calls(row_count) } else { 0 };
+            row_count <= MAX_REQUEST_OPERATIONS
+                && call_count + length_call_count <= MAX_REQUEST_CALLS
         });
         fitting.count()
     }

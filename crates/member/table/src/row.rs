@@ -27,6 +27,11 @@ impl Row<'_> {
         remove_quotes().unwrap_or(field).trim()
     }
 
+    /// The text of each cell, also in the columns that the schema lacks.
+    pub fn iterate_cells(&self) -> impl Iterator<Item = &str> {
+        self.record.iter()
+    }
+
     /// Parses a whole number into the unsigned integer type `T`.
     pub fn parse_number<T: TryFrom<u64>>(&self, column: &str) -> Result<T, String> {
         self.convert_number(column, |separator| {

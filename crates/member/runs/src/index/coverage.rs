@@ -1,8 +1,8 @@
 //! Stores the fingerprints of the member's unchecked payments, from the verified feed. They show which heights may
 //! hold a match, so a check trusts no validator for the absence of one, and needs none to see it.
 //!
-//! A payment takes up to 12 bytes. They are appended in sorted segments, because a B-tree of millions of random keys
-//! is rewritten whole by every large update.
+//! A payment has up to two entries. They are appended in sorted segments, because a B-tree of millions of random keys
+//! is rewritten whole by every large update. The module `buckets` merges the older ones.
 
 use std::cell::LazyCell;
 
@@ -12,6 +12,7 @@ use silverbrook_client::EpochId;
 use silverbrook_types::Height;
 
 use super::integrity::encode_value;
+use super::sync::Update;
 use super::{Index, IndexVersion, Progress};
 use crate::error::Result;
 use crate::fingerprint::Fingerprint;
@@ -21,7 +22,7 @@ use crate::{Ledger, LedgerTime, RunError};
 
 /// A false hit, which costs the reading of one segment's heights, occurs in 1 of 2,600 checks of 1,000 rows with 9
 /// million payments.
-const ENTRY_BYTES: usize = 6;
+pub(super) const ENTRY_BYTES: usize = 6;
 /// A segment ends with the height in which it reaches one of these. They bound what a hit makes a check read.
 const MAX_SEGMENT_ENTRIES: usize = 1 << 17;
 const MAX_SEGMENT_SPAN_MS: u64 = 86_400_000;
@@ -29,7 +30,7 @@ const MAX_SEGMENT_SPAN_MS: u64 = 86_400_000;
 const MAX_BUFFERED_PAGES: usize = 64;
 
 /// The start of a fingerprint, whose last bit says whether the payment has a key.
-type Entry = [u8; ENTRY_BYTES];
+pub(super) type Entry = [u8; ENTRY_BYTES];
 
 /// A fingerprint, and the class of an unchecked payment.
 pub(crate) type ProgramQuery = (Fingerprint, Class);
@@ -42,12 +43,12 @@ pub(crate) struct ProgramHits {
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
-struct Segment {
+pub(super) struct Segment {
     /// Of its first and last payment.
-    first: LedgerTime,
-    last: LedgerTime,
-    /// Its entries, which are sorted and distinct once it is stored.
-    bytes: Vec<u8>,
+    pub first: LedgerTime,
+    pub last: LedgerTime,
+    /// Its entries, which are sorted and distinct once it is stored. Empty once it is merged.
+    pub bytes: Vec<u8>,
 }
 
 impl Index {
@@ -74,7 +75,7 @@ impl Index {
             if height == start
                 || [stored_epoch, Some(ledger.get_epoch())] != [Some(version.epoch); 2]
             {
-                return Ok(());
+                return self.merge_due_segments();
             }
             self.extend_version(version, |update| {
                 let progress = &mut update.progress;
@@ -91,6 +92,17 @@ impl Index {
         }
     }
 
+    pub(super) fn merge_due_segments(&self) -> Result<()> {
+        while self.read_snapshot(|| self.needs_merge(&self.read_progress()?))? {
+            // Another command may have merged them since.
+            self.apply_update(|Update { progress, .. }| match self.needs_merge(progress)? {
+                true => self.merge_segments(progress),
+                false => Ok(()),
+            })?;
+        }
+        Ok(())
+    }
+
     /// The stored heights above `after` that may have one of `queries`, oldest first, and the last stored height.
     pub(crate) fn find_program_hits(
         &self,
@@ -99,20 +111,33 @@ impl Index {
     ) -> Result<(Vec<ProgramHits>, Height)> {
         let searched = LazyCell::new(|| {
             let queries = list_queries().into_iter().map(|query| (create_entry(query), query));
-            queries.sorted_unstable().collect_vec()
+            queries.sorted_unstable().dedup().collect_vec()
         });
         self.read_snapshot(|| {
             let (progress, mut hits) = (self.read_progress()?, Vec::new());
+            let mut add_hits = |Segment { first, last, .. }: &Segment, queries: Vec<_>| {
+                if last.height > after && !queries.is_empty() {
+                    hits.push(ProgramHits {
+                        after: first.height.previous().max(after),
+                        last: *last,
+                        queries,
+                    });
+                }
+            };
             for id in (0..progress.segment_count).rev() {
-                let Segment { first, last, bytes } = self.read_segment(id)?;
-                if last.height <= after {
+                let segment = self.read_segment(id)?;
+                if segment.last.height <= after {
+                    break;
+                } else if id < progress.merged_count.into() {
+                    let found = self.search_buckets(progress.merged_count, &searched)?;
+                    for (id, queries) in found.into_iter().into_group_map() {
+                        add_hits(&self.read_segment(id.into())?, queries);
+                    }
                     break;
                 }
-                let queries = intersect_entries(bytes.as_chunks().0, &searched);
-                let after = first.height.previous().max(after);
-                hits.extend((!queries.is_empty()).then_some(ProgramHits { after, last, queries }));
+                add_hits(&segment, intersect_entries(segment.bytes.as_chunks().0, &searched));
             }
-            hits.reverse();
+            hits.sort_by_key(|hit| hit.last.height);
             Ok((hits, progress.program_height))
         })
     }
@@ -131,12 +156,18 @@ impl Index {
             }
             self.execute_statement("DELETE FROM program_segments WHERE id = ?", [id])?;
             progress.segment_count = id;
+            progress.merged_count = progress.merged_count.min(id.try_into().unwrap_or(u16::MAX));
         }
         Ok(())
     }
 
-    fn append_segment(&self, progress: &mut Progress, mut segment: Segment) -> Result<()> {
+    pub(super) fn append_segment(
+        &self,
+        progress: &mut Progress,
+        mut segment: Segment,
+    ) -> Result<()> {
         if let Some(id) = progress.segment_count.checked_sub(1)
+            && id >= progress.merged_count.into()
             && let previous = self.read_segment(id)?
             && previous.has_room(segment.bytes.len(), segment.last)
         {
@@ -150,14 +181,14 @@ impl Index {
         Ok(())
     }
 
-    fn read_segment(&self, id: u32) -> Result<Segment> {
+    pub(super) fn read_segment(&self, id: u32) -> Result<Segment> {
         let stored: Option<(u32, Segment)> =
             self.read_value("SELECT value FROM program_segments WHERE id = ?", [id])?;
         let segment = stored.filter(|stored| stored.0 == id).map(|stored| stored.1);
         segment.ok_or(RunError::DamagedIndex("it has lost the payments of a program"))
     }
 
-    fn write_segment(&self, id: u32, segment: &Segment) -> Result<()> {
+    pub(super) fn write_segment(&self, id: u32, segment: &Segment) -> Result<()> {
         let columns = (id, encode_value(&(id, segment)));
         self.execute_statement("REPLACE INTO program_segments VALUES (?, ?)", columns)
     }
@@ -207,7 +238,7 @@ async fn read_segments(
     Ok((segments, after))
 }
 
-fn create_entry((fingerprint, class): ProgramQuery) -> Entry {
+pub(super) fn create_entry((fingerprint, class): ProgramQuery) -> Entry {
     let bytes = fingerprint.0.to_be_bytes();
     let mut entry: Entry = std::array::from_fn(|index| bytes[index]);
     entry[ENTRY_BYTES - 1] = entry[ENTRY_BYTES - 1] & !1 | u8::from(class == Class::Keyed);

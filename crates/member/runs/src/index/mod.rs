@@ -3,6 +3,7 @@
 //! The ledger is the record, so the index may be lost or old. It alone knows which results this
 //! host has reported; without that, an equal command is in doubt.
 
+mod buckets;
 mod coverage;
 mod integrity;
 mod rewrite;
@@ -52,6 +53,7 @@ const SCHEMA: &str = "
         fingerprint INTEGER, namespace INTEGER, position INTEGER,
         PRIMARY KEY (fingerprint, namespace, position)) WITHOUT ROWID;
     CREATE TABLE IF NOT EXISTS program_segments (id INTEGER PRIMARY KEY, value BLOB);
+    CREATE TABLE IF NOT EXISTS program_buckets (id INTEGER PRIMARY KEY, value BLOB);
     CREATE TABLE IF NOT EXISTS runs (id BLOB PRIMARY KEY, value BLOB);
     CREATE TABLE IF NOT EXISTS last_files (run BLOB PRIMARY KEY, height INTEGER, value BLOB);
     CREATE TABLE IF NOT EXISTS reservations (key BLOB PRIMARY KEY, expiry_ms INTEGER);
@@ -98,8 +100,8 @@ pub(crate) struct Progress {
     /// Format 3 or 4 stored the payments through this height. It omitted the keyed ones without a reference, and
     /// did not tell a gateway's rows from the payments of programs.
     pub migrated_height: Height,
-    /// Format 5 stored the checked payments through this height, without the keys of their calls.
-    reread_height: Height,
+    /// Formats 3 to 5 stored the checked payments through this height, without the keys of their calls.
+    pub reread_height: Height,
     /// The calls that formats 3 to 5 stored through this time could not be read again, so their keys are unknown.
     name_gap: LedgerTime,
     /// Format 5 raised `program_height` past the debits under grants.
@@ -110,6 +112,8 @@ pub(crate) struct Progress {
     deletion_count: u64,
     /// The rows of the table `program_segments`.
     segment_count: u32,
+    /// The entries of this many first segments are in the table `program_buckets` instead.
+    merged_count: u16,
 }
 
 /// Where a host keeps the index of `member`, relative to its other state.

@@ -173,6 +173,27 @@ impl Index {
         })
     }
 
+    /// Makes the payments of programs be read again, if format 3 or 4 has omitted some and the validators have all.
+    pub(crate) async fn retry_migrated_heights(&self, ledger: &impl Ledger) -> Result<()> {
+        if self.read_progress()?.migrated_height == Height(0)
+            || ledger.read_feed(Height(0), Some(1)).await?.gap.is_some()
+            || ledger.read_lane(Lane::Keys, Height(0), Duration::ZERO).await?.gap.is_some()
+        {
+            return Ok(());
+        }
+        self.apply_update(|Update { progress, .. }| {
+            // Otherwise another command has done this.
+            if progress.migrated_height > Height(0) {
+                self.delete_segments_above(progress, Height(0))?;
+                let migrated_height = std::mem::take(&mut progress.migrated_height);
+                progress.reread_height = progress.reread_height.max(migrated_height);
+                (progress.program_height, progress.keyless_height) = Default::default();
+                progress.deletion_count += 1;
+            }
+            Ok(())
+        })
+    }
+
     fn delete_heights_above(&self, height: Height) -> Result<()> {
         for run in self.list_values("SELECT value FROM runs", [])? {
             self.rewind_run(run, height)?;

@@ -16,6 +16,7 @@ use crate::call::compute_keyed_call_key;
 use crate::error::Result;
 use crate::fingerprint::Fingerprint;
 use crate::guard::CheckedCall;
+use crate::id_length::decode_lengths;
 use crate::ledger::read_checked_requests;
 use crate::name::{RunId, compute_name_key};
 use crate::record::{Checkpoint, Header, SavedTransfer, Source, compute_position};
@@ -385,12 +386,14 @@ async fn join_feed(
             }
         };
         if let Some(run) = indexed.header.as_ref().and_then(Header::get_run) {
+            let lengths = decode_lengths(request.calls[0].key, &request.calls);
             for group in request.calls.chunk_by(|_, next| next.outcomes.is_empty()) {
                 let (call, mut ids) = (&group[0], decode_ids(&group[0], &group[1..]).into_iter());
                 let id_kind =
                     call.annotation.first().and_then(|_| borsh::from_slice(&call.annotation).ok());
                 for saved in feed.take_transfers(call, Source::Run(run)).await? {
-                    let id_kind = ids.next().flatten().or(id_kind);
+                    let length = lengths.get(indexed.transfers.len());
+                    let id_kind = ids.next().flatten().or(id_kind).map(|it| it.with_length(length));
                     indexed.transfers.push(SavedTransfer { key: Some(call.key), id_kind, ..saved });
                 }
             }
@@ -398,7 +401,9 @@ async fn join_feed(
             add_call(compute_call_key(request.calls[0].content_digest), &request.calls[0], None);
             indexed.transfers = feed.take_transfers(&request.calls[0], Source::Command).await?;
         }
-        for CheckedCall { call, alias, source, attachment } in CheckedCall::decode_all(&request) {
+        for CheckedCall { call, alias, source, attachment, id_lengths } in
+            CheckedCall::decode_all(&request)
+        {
             let generated_key = attachment.get_generated_key();
             let by_contents = match source {
                 Source::Command => Some(compute_call_key(call.content_digest)),
@@ -410,6 +415,7 @@ async fn join_feed(
             for (offset, saved) in feed.take_transfers(&call, source).await?.into_iter().enumerate()
             {
                 let (key, id_kind) = attachment.find_id(offset).unzip();
+                let id_kind = id_kind.map(|kind| kind.with_length(id_lengths.get(offset)));
                 indexed.transfers.push(SavedTransfer { key: key.flatten(), id_kind, ..saved });
             }
             indexed.checkpoints.extend(attachment.into_checkpoint());

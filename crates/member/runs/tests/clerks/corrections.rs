@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use itertools::Itertools;
 
-use crate::host::{Host, format_file};
+use crate::host::{Host, create_call, format_file};
+use crate::ledger::MockLedger;
 
 #[tokio::test(start_paused = true)]
 async fn correction_is_compared_with_a_row_of_a_later_request() {
@@ -162,4 +163,74 @@ async fn truncated_id_stays_not_strict_in_the_file_of_rejected_rows() {
     assert_eq!(host.submit_file("", &rejected).await.unwrap().0, 1);
     host.submit_file("b --skip-paid", text).await.unwrap();
     assert_eq!(host.ledger.get_balance(3), 900);
+}
+
+#[tokio::test(start_paused = true)]
+async fn last_id_without_a_line_ending_matches_only_an_id_that_it_may_be_the_start_of() {
+    // The ends of two files, and whether the second is paid.
+    let cases = [
+        ("rent_01", "rent_02", true),
+        ("rent_01\n", "rent_02", true),
+        ("rent_01", "rent_02\n", true),
+        ("rent_9", "rent_10", true),
+        ("rent_9", "rent_10\n", true),
+        ("rent_1\n", "rent_10", true),
+        ("rent_10\n", "rent_1\n", true),
+        ("41", "42", true),
+        ("rent_1", "RENT_10\n", false),
+        ("rent_1", "rent_10", false),
+        ("rent_10\n", "rent_1", false),
+        ("rent_10", "rent_1", false),
+        ("4", "42\n", false),
+        ("42\n", "4", false),
+    ];
+    // Twenty other rows put the length of the last id in the second call of lengths.
+    let layouts = [(0, "", ""), (20, "Rent", ""), (20, "", "true")];
+    for ((first, second, is_paid), (other_count, reference, linked)) in
+        cases.into_iter().cartesian_product(layouts)
+    {
+        for (seed, is_gateway) in [0, 2].into_iter().cartesian_product([false, true]) {
+            let host = Host::connect(&MockLedger::new(seed, None));
+            let [first_file, second_file] = [(4, first), (5, second)].map(|(to, end)| {
+                let mut others =
+                    (0..other_count).map(|it| format!("0,{to},1,,{linked},a{to}_{it}\n"));
+                format!(
+                    "from,to,amount,reference,linked,id\n{}0,3,9,{reference},,{end}",
+                    others.join("")
+                )
+            });
+            match is_gateway {
+                true => assert!(host.post_file(&first_file, &|_| true).await),
+                false => drop(host.submit_file("a", &first_file).await.unwrap()),
+            }
+            let result = Host::connect(&host.ledger).submit_file("b", &second_file).await;
+            let case = format!("{first_file:?}, {second:?}, is_gateway {is_gateway}: {result:?}");
+            assert_eq!(host.ledger.get_balance(3), if is_paid { 18 } else { 9 }, "{case}");
+            assert!(is_paid || result.unwrap_err().contains("without a line ending"), "{case}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn last_id_without_a_line_ending_is_strict_beside_other_payments() {
+    let host = Host::new();
+    let format_row = |row: &str| format!("from,to,amount,reference,id\n{row}");
+    host.pay_with_key(3, 9, "Fee");
+    for (command, row, expected_count) in [
+        ("a", "0,3,9,April,rent_april", 1),
+        ("b", "0,3,9,May,rent_may", 1),
+        ("c --skip-paid", "0,3,9,May,rent_may", 0),
+    ] {
+        let (paid_count, rejected) = host.submit_file(command, &format_row(row)).await.unwrap();
+        assert_eq!((paid_count, rejected.lines().count()), (expected_count, 1), "{command}");
+    }
+    assert_eq!(host.send_transfer(&create_call(0, 3, 9, "Gas"), Some("gas")).await, Ok(true));
+}
+
+#[tokio::test(start_paused = true)]
+async fn skip_paid_holds_a_row_whose_id_may_be_truncated_to_a_paid_one() {
+    let (host, text) = (Host::new(), "from,to,amount,id\n0,3,9,rent_1\n");
+    host.submit_file("a", text).await.unwrap();
+    let (_, rejected) = host.submit_file("b --skip-paid", text.trim_end()).await.unwrap();
+    assert!(rejected.contains("possible_duplicate"), "{rejected}");
 }

@@ -132,6 +132,17 @@ async fn payment_of_a_program_that_the_own_validator_omits_is_not_paid_again() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn call_without_a_key_has_none_beside_a_keyed_call_of_its_request() {
+    let (host, key) = (Host::new(), "rent".parse::<IdempotencyKey>().unwrap());
+    let keyed = Call { key: Some(key.compute_digest()), ..create_call(0, 4, 7, "INV-2") };
+    host.ledger.execute_calls(vec![create_call(0, 3, 5, "INV-1"), keyed, create_call(0, 3, 6, "")]);
+    let result = host.send_transfer(&create_call(0, 3, 5, "INV-1"), Some("k")).await;
+    assert!(result.as_ref().is_err_and(|error| error.contains("resembles")), "{result:?}");
+    host.expect_rows("a", "0,3,6,,fee_1", Err("resemble")).await;
+    host.expect_rows("a", "0,4,7,,fee_1", Ok(1)).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn host_that_has_seen_a_pruned_payment_of_a_program_pays_without_its_validator() {
     // With an odd seed, the member's own validator is down.
     let host = Host::connect(&MockLedger::new(1, None));

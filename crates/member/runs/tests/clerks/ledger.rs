@@ -146,7 +146,12 @@ impl MockLedger {
     }
 
     pub fn execute_keyless_call(&self, call: Call) {
-        let request = self.sign_keyed_calls(vec![call], Height(0));
+        self.execute_calls(vec![call]);
+    }
+
+    /// Executes `calls` at once, in one request.
+    pub fn execute_calls(&self, calls: Vec<Call>) {
+        let request = self.sign_keyed_calls(calls, Height(0));
         self.state.borrow_mut().append_batch(vec![request.request]);
     }
 

@@ -225,7 +225,6 @@ async fn total_row_that_sums_the_account_columns_is_not_paid() {
 }
 
 #[tokio::test(start_paused = true)]
-#[ignore = "known failure: a total row that sums a single payment is paid"]
 async fn total_row_of_a_single_payment_is_not_paid() {
     let host = Host::new();
     let result = host.submit_file("a", &format_file("0,3,5,INV-1\n0,3,5,Total")).await;
@@ -234,7 +233,6 @@ async fn total_row_of_a_single_payment_is_not_paid() {
 }
 
 #[tokio::test(start_paused = true)]
-#[ignore = "known failure: a subtotal in a file that ends with a payment is paid"]
 async fn subtotal_row_before_a_last_payment_is_not_paid() {
     let host = Host::new();
     let text = format_file("0,3,5,INV-1\n1,4,7,INV-2\n1,7,12,Subtotal\n0,5,9,INV-3");

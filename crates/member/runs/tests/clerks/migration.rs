@@ -32,7 +32,6 @@ async fn row_matches_a_keyed_payment_that_format_4_did_not_store() {
 }
 
 #[tokio::test(start_paused = true)]
-#[ignore = "known failure: an upgraded index trusts the member's validator for the payments that it lacks"]
 async fn keyed_payment_that_format_4_did_not_store_and_the_own_validator_omits_is_not_paid_again() {
     let (ledger, directory) = (MockLedger::new(0, None), tempfile::tempdir().unwrap());
     Host::connect(&ledger).pay_with_key(3, 5, "");
@@ -99,4 +98,17 @@ async fn run_of_release_1_whose_first_request_was_rejected_is_not_paid_again_on_
         let result = Host::connect(ledger).submit_file(&command, &text).await;
         assert_eq!(ledger.get_balance(4), 7, "first_payer {first_payer}: {result:?}");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn upgraded_index_keeps_the_payments_that_format_4_did_not_store_after_its_first_check() {
+    // With an odd seed, the member's own validator is down.
+    let (ledger, directory) = (MockLedger::new(1, None), tempfile::tempdir().unwrap());
+    Host::connect(&ledger).pay_with_key(3, 5, "");
+    let host = upgrade_host(&ledger, directory.path());
+    host.expect_rows("a", "0,4,5", Ok(1)).await;
+    sleep(2 * DAY).await;
+    ledger.prune_history(DAY);
+    host.expect_rows("b", "0,3,6", Ok(1)).await;
+    host.expect_rows("c", "0,3,5", Err("--ignore-pruned-keys")).await;
 }

@@ -21,6 +21,8 @@ fn lookup_does_not_report_the_name_of_a_paid_run_as_unpaid() {
     expect_refusal(&caller, "rent", "", INVOICE, USED_NAME);
     let response = caller.get_json("/v1/submissions/rent");
     assert_eq!(response["status"], 409, "{response}");
+    let detail = response["detail"].as_str().unwrap();
+    assert!(!detail.contains(char::is_numeric), "the token may lack the run's accounts: {detail}");
     assert_eq!(caller.get_json("/v1/submissions/other")["status"], 404);
 }
 
