@@ -12,9 +12,12 @@ use parking_lot::RwLock;
 use silverbrook_replica::SubmitError;
 use silverbrook_storage::{RequestLookup, Storage, StorageError};
 use silverbrook_types::limits::{MAX_CLOCK_DRIFT_MS, MAX_EXPIRY_MS};
-use silverbrook_types::{AbsenceStatement, Height, Request, RequestError, SignedRequest};
+use silverbrook_types::{
+    AbsenceStatement, Height, Request, RequestError, RequestKey, SignedRequest,
+};
 use tokio::sync::watch;
 
+use self::overload::AcceptedRequests;
 pub(crate) use self::overload::OverloadedMembers;
 pub(crate) use self::saved_ids::{StoredRequestIds, refill_request_filter};
 use self::saved_ids::{are_ids_bound, compute_search_start_ms};
@@ -56,16 +59,23 @@ pub(crate) fn create_request_filter(head: FinalizedHead) -> RequestFilter {
 
 pub(crate) fn run_admission(handles: &Handles, queue: &Receiver<(SignedRequest, Reply)>) {
     let genesis_members = handles.identity.epochs.get_epoch_at(Height(0)).members.clone();
-    let overloaded = OverloadedMembers::default();
+    let (overloaded, mut accepted) = (OverloadedMembers::default(), AcceptedRequests::default());
     while let Some(first) = handles.supervisor.receive(queue) {
         let group = std::iter::once(first).chain(queue.try_iter()).take(MAX_GROUP_REQUESTS);
         let group: Vec<_> = group.collect();
         let is_full = group.len() == MAX_GROUP_REQUESTS;
         let (mut requests, mut replies) = (Vec::new(), Vec::new());
+        accepted.update_requests(&overloaded, |key, expiry_ms| {
+            !is_probably_ended(handles, key, expiry_ms)
+        });
         for (request, reply) in group {
-            match overloaded.find_retry_after_ms(reply.summary.key.member) {
-                // A request that history may decide keeps its result.
-                Some(retry_after_ms) if is_certainly_new(handles, reply.summary) => {
+            let RequestSummary { key, expiry_ms, .. } = reply.summary;
+            match overloaded.find_retry_after_ms(key.member) {
+                // A request that the replica or history may decide keeps its result.
+                Some(retry_after_ms)
+                    if !accepted.may_contain(key, expiry_ms)
+                        && is_certainly_new(handles, reply.summary) =>
+                {
                     reply.send(Admission::Refused(SubmitError::Overloaded { retry_after_ms }));
                 }
                 _ => {
@@ -161,6 +171,12 @@ fn is_certainly_new(handles: &Handles, summary: RequestSummary) -> bool {
     let now_ms = get_timestamp_ms(&handles.identity.epochs);
     let since_ms = compute_search_start_ms(&handles.identity.epochs, now_ms);
     summary.expiry_ms >= now_ms && handles.request_filter.read().is_absent(summary.key, since_ms)
+}
+
+/// Whether the request is expired, or the filter has its id.
+fn is_probably_ended(handles: &Handles, key: RequestKey, expiry_ms: u64) -> bool {
+    expiry_ms < get_timestamp_ms(&handles.identity.epochs)
+        || handles.request_filter.read().may_contain(key)
 }
 
 /// Also detects a reused id. A conflict ends at the expiry, so that the client can learn for

@@ -57,8 +57,13 @@ pub(crate) enum Admission {
 impl Submission {
     pub fn submit(self, submit: impl FnOnce(Verified<SignedRequest>) -> Result<(), SubmitError>) {
         let result = submit(self.request);
-        if let Err(SubmitError::Overloaded { retry_after_ms }) = result {
-            self.overloaded.record_refusal(self.reply.summary.key.member, retry_after_ms);
+        let RequestSummary { key, expiry_ms, .. } = self.reply.summary;
+        match result {
+            Ok(()) => self.overloaded.record_acceptance(key, expiry_ms),
+            Err(SubmitError::Overloaded { retry_after_ms }) => {
+                self.overloaded.record_refusal(key.member, retry_after_ms)
+            }
+            Err(_) => {}
         }
         self.reply.send(match result {
             Ok(()) | Err(SubmitError::Invalid(RequestError::Expired { .. })) => self.accepted,

@@ -1,6 +1,6 @@
 //! Submitting, retrying and looking up requests.
 
-use silverbrook_api::{AccountTable, Certified, ErrorCode, RequestStatus, paths};
+use silverbrook_api::{AccountTable, Certified, ErrorCode, Problem, RequestStatus, paths};
 use silverbrook_state::State;
 use silverbrook_types::limits::MAX_REQUEST_BYTES;
 use silverbrook_types::{AccountId, Height, MemberIndex, Operation, Outcome, Receipt, encode};
@@ -141,4 +141,27 @@ fn bad_input_gets_a_specific_error_and_changes_nothing() {
     assert_eq!(cluster.get_status(0).pending_operations, 0);
     assert_eq!(cluster.get_balance(0, 0, Height(0)), Some(GENESIS_BALANCE));
     assert_eq!(cluster.save(0, &valid).leaf.outcomes, [Outcome::Applied]);
+}
+
+#[test]
+fn repeat_of_a_held_request_is_pending_while_its_member_is_overloaded() {
+    let mut cluster = Cluster::start_with(4, |config| config.replica.max_pending_operations = 1);
+    let sign_request =
+        |cluster: &Cluster| cluster.sign_request(0, 1, vec![create_transfer(0, 1, 5)]);
+    let saved = sign_request(&cluster);
+    cluster.save(0, &saved);
+    (2..4).for_each(|index| cluster.stop_node(index));
+    let find_error = |request: &_| {
+        let response = cluster.prepare_post(0, encode(request), 0).send().unwrap();
+        serde_json::from_slice::<Problem>(&response.bytes().unwrap()).ok().map(|it| it.code)
+    };
+    let held = sign_request(&cluster);
+    assert_eq!(find_error(&held), None);
+    wait_until("a repeat between two refusals before the signature check", || {
+        let mut forged = sign_request(&cluster);
+        forged.signature = saved.signature;
+        let errors = [&sign_request(&cluster), &held, &forged].map(find_error);
+        assert_ne!(errors[1], Some(ErrorCode::Overloaded));
+        errors == [Some(ErrorCode::Overloaded), None, Some(ErrorCode::Overloaded)]
+    });
 }
