@@ -31,9 +31,11 @@ fn check_eight_votes_and_certificates_per_validator(validator_count: u16) {
     let mut scenario = Scenario::new(0, validator_count);
     scenario.workload.end_ms = 5000;
     let report = run_scenario(&scenario).unwrap();
-    assert!(report.batch_count >= 20, "{report}");
-    let expected = 2 * u64::from(validator_count - 1)..=8 * u64::from(validator_count);
-    assert!(expected.contains(&report.count_votes_per_batch()), "{report}");
+    assert!(report.batch_count >= 20, "too few batches: {report}");
+    let (vote_count, validator_count) =
+        (report.count_votes_per_batch(), u64::from(validator_count));
+    assert!(vote_count >= 2 * (validator_count - 1), "too few votes: {report}");
+    assert!(vote_count <= 8 * validator_count, "over 8 votes per validator: {report}");
 }
 
 #[test]
@@ -43,7 +45,7 @@ fn votes_and_certificates_per_batch_are_at_most_eight_per_validator() {
 
 /// Known failure: with two collectors in each part and their sums, a batch takes about 1,450 messages.
 #[test]
-#[should_panic(expected = "votes/batch")]
+#[should_panic(expected = "over 8 votes per validator")]
 fn votes_and_certificates_per_batch_are_at_most_eight_per_validator_among_100() {
     check_eight_votes_and_certificates_per_validator(100);
 }

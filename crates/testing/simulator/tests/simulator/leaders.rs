@@ -59,27 +59,47 @@ fn slow_voter_that_the_quorum_delay_omits_causes_at_most_two_trials_and_one_if_b
     });
 }
 
-/// Two of seven validators crash as a third returns, which needs seconds for the heights that it has missed.
+/// Two of seven validators crash at `return_ms`, as a third returns that has missed every height since the onset.
+fn create_needed_voter(seed: u64, return_ms: u64) -> Scenario {
+    let mut scenario = Scenario::new(seed, 7);
+    let leaders = scenario.list_leaders();
+    scenario.faults = vec![
+        (ONSET_MS, Fault::Crash(leaders[6])),
+        (return_ms - 200, Fault::Restart(leaders[6])),
+        (return_ms, Fault::Crash(leaders[5])),
+        (return_ms, Fault::Crash(leaders[4])),
+    ];
+    (scenario.prover.proof_bytes, scenario.workload.end_ms) = (64, return_ms + 2000);
+    scenario.proof_retention = 1000;
+    scenario
+}
+
+/// The voter has 2 vCPUs. With 8 it would catch up before any timer could expire.
+fn create_small_needed_voter(seed: u64, return_ms: u64) -> Scenario {
+    let mut scenario = create_needed_voter(seed, return_ms);
+    let voter = scenario.list_leaders()[6];
+    scenario.small_machines.retain(|&machine| machine != voter);
+    scenario.small_machines.push(voter);
+    scenario
+}
+
+#[test]
+fn voter_that_every_quorum_needs_replaces_no_leader_after_an_absence_of_26_seconds() {
+    check_seeds(4, |seed| create_needed_voter(seed, 30_000), |_, report| report.term == 0);
+}
+
 #[test]
 fn voter_that_every_quorum_needs_replaces_no_leader_while_it_catches_up() {
-    const RETURN_MS: u64 = 45_000;
-    let create_scenario = |seed| {
-        let mut scenario = Scenario::new(seed, 7);
-        let leaders = scenario.list_leaders();
-        scenario.faults = vec![
-            (ONSET_MS, Fault::Crash(leaders[6])),
-            (RETURN_MS - 200, Fault::Restart(leaders[6])),
-            (RETURN_MS, Fault::Crash(leaders[5])),
-            (RETURN_MS, Fault::Crash(leaders[4])),
-        ];
-        (scenario.prover.proof_bytes, scenario.workload.end_ms) = (64, RETURN_MS + 2000);
-        (scenario.proof_retention, scenario.has_state_sync) = (1000, false);
-        // With 8 vCPUs it would catch up before any timer could expire.
-        scenario.small_machines.retain(|&machine| machine != leaders[6]);
-        scenario.small_machines.push(leaders[6]);
-        scenario
-    };
+    let create_scenario =
+        |seed| Scenario { has_state_sync: false, ..create_small_needed_voter(seed, 45_000) };
     check_seeds(4, create_scenario, |_, report| report.term == 0 && report.max_stall_ms > 1200);
+}
+
+#[test]
+fn voter_that_every_quorum_needs_replaces_no_leader_during_its_state_sync() {
+    let create_scenario =
+        |seed| Scenario { proof_retention: 100, ..create_small_needed_voter(seed, 45_000) };
+    check_seeds(4, create_scenario, |_, report| report.term == 0 && report.state_sync_count > 0);
 }
 
 #[test]
