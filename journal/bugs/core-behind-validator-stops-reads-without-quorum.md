@@ -10,4 +10,5 @@
 
 **Test.** `f4_validator_that_is_behind_and_has_lost_its_peers_serves_reads_again`.
 
-**Open** if the validator has a quorum of links, but no linked peer has the heights. A model found that by reading, and four replicas in a unit test showed it. Marked test: `f4_validator_that_is_behind_and_linked_only_to_peers_without_history_serves_reads_again`.
+**The same with a quorum of links,** if no linked peer had the heights. A model found that by reading, and four replicas in a unit test showed it. Such a validator now serves reads once its lag has stood for 30 s,
+unless heights or a state sync are arriving. Test: `f4_validator_that_is_behind_and_linked_only_to_peers_without_history_serves_reads_again`.

@@ -1,5 +1,6 @@
 //! The requests that the leader holds, from their arrival to their batch (rule R2).
 
+use std::collections::hash_map::Entry;
 use std::collections::{HashMap, HashSet};
 
 use silverbrook_peers::TokenBucket;
@@ -20,6 +21,9 @@ use crate::{ReportId, RequestHistory, compute_cost, sum_costs};
 const MAX_COST_PER_SENDER: usize = 2 * MAX_WINDOW_COST + MAX_BATCH_OPERATIONS;
 /// A merged message counts for at least this cost.
 const MIN_MERGED_CHARGE: usize = 512;
+/// A report gets this many times the share of a member. Rule R4 allows for the sum of the fair shares, and
+/// a leader that orders little more than that must not spend half of it on requests without a deadline.
+const REPORT_WEIGHT: usize = 4;
 const MAX_CONCURRENT_CHECKS: usize = 3;
 /// About 5 ms of work.
 const REQUESTS_PER_CHECK: usize = 256;
@@ -38,6 +42,8 @@ pub struct LeaderQueue {
     pending: FairQueue<Flow, Delivery<SignedRequest>>,
     /// The keys in the flows of members. A report is served as it is, whatever else has its keys.
     pending_keys: HashMap<RequestKey, Position>,
+    /// The number of queued requests of each report, checked or not. No count is 0.
+    report_sizes: HashMap<ReportId, usize>,
     /// The last selection in its order, and then the request that exceeded its limits.
     candidates: Vec<Position>,
     operation_count: usize,
@@ -100,6 +106,11 @@ impl<T> Delivery<T> {
     fn select_flow(&self, flow: Flow) -> Flow {
         if let Source::Report(id) = self.source { Flow::Report(id) } else { flow }
     }
+
+    /// What the request counts for in the share of its flow.
+    fn get_weighted_cost(&self) -> usize {
+        if self.is_reported() { self.cost.div_ceil(REPORT_WEIGHT) } else { self.cost }
+    }
 }
 
 impl Selected {
@@ -124,6 +135,7 @@ impl LeaderQueue {
             check_count: 0,
             pending: FairQueue::default(),
             pending_keys: HashMap::new(),
+            report_sizes: HashMap::new(),
             candidates: Vec::new(),
             operation_count: 0,
             searched_at_ms: 0,
@@ -142,6 +154,7 @@ impl LeaderQueue {
                 if let Some(sender) = self.find_forwarder(&delivery) {
                     sender.queued_cost += delivery.cost;
                 }
+                self.record_reported(delivery.source);
                 self.push_pending(delivery);
             }
         }
@@ -152,11 +165,17 @@ impl LeaderQueue {
         self.operation_count
     }
 
-    /// Rule R1: the window for a validator that has asked for a larger one, if there is room.
-    pub fn grant_credit(&mut self, now: Time) -> Option<usize> {
+    /// Whether any request of the report `id` awaits its check or a batch.
+    pub fn has_report(&self, id: ReportId) -> bool {
+        self.report_sizes.contains_key(&id)
+    }
+
+    /// Rule R1: the window for `sender`, which has asked for a larger one, if there is room.
+    pub fn grant_credit(&mut self, now: Time, sender: ValidatorIndex) -> Option<usize> {
         // The accounts also have what awaits its signature check.
-        let queued_cost = self.senders.iter().flatten().map(|sender| sender.queued_cost).sum();
-        self.credits.grant_credit(now, queued_cost)
+        let sum_accounts = |[own, merged]: &[Sender; 2]| own.queued_cost + merged.queued_cost;
+        let own_cost = self.senders.get(sender.as_usize())?[0].queued_cost;
+        self.credits.grant_credit(now, own_cost, self.senders.iter().map(sum_accounts).collect())
     }
 
     /// Returns false if `sender` has exceeded what rule R1 lets an honest validator forward.
@@ -343,12 +362,13 @@ impl LeaderQueue {
                     state.is_faulty &= state.queued_cost > 0;
                     state.queued_cost += cost;
                 }
-                None if delivery.is_reported() => {}
+                None if delivery.is_reported() => self.record_reported(source),
                 _ => return false,
             }
             if let Some(delivery) = self.filter_delivery(now, delivery, history, is_established) {
                 self.unchecked_count += 1;
-                self.unchecked.push(delivery.select_flow(Flow::Sender(sender)), cost, delivery);
+                let flow = delivery.select_flow(Flow::Sender(sender));
+                self.unchecked.push(flow, delivery.get_weighted_cost(), delivery);
             }
         }
         true
@@ -390,7 +410,7 @@ impl LeaderQueue {
         self.operation_count += delivery.request.request.operations.len();
         let position = self.pending.push(
             delivery.select_flow(Flow::Member(key.member)),
-            delivery.cost,
+            delivery.get_weighted_cost(),
             delivery,
         );
         if !is_reported {
@@ -418,7 +438,21 @@ impl LeaderQueue {
         }
     }
 
+    fn record_reported(&mut self, source: Source) {
+        if let Source::Report(id) = source {
+            *self.report_sizes.entry(id).or_default() += 1;
+        }
+    }
+
     fn release_delivery<T>(&mut self, now: Time, delivery: &Delivery<T>, is_ordered: bool) {
+        if let Source::Report(id) = delivery.source
+            && let Entry::Occupied(mut size) = self.report_sizes.entry(id)
+        {
+            *size.get_mut() -= 1;
+            if *size.get() == 0 {
+                size.remove();
+            }
+        }
         let Some(sender) = self.find_forwarder(delivery) else { return };
         sender.queued_cost -= delivery.cost;
         if !is_ordered {

@@ -30,6 +30,11 @@ impl ReportId {
         Self { cost, reporter, digest: Digest::compute("report", &(reporter, requests)) }
     }
 
+    /// Whether an honest validator may have put `request_count` requests of this cost in one report.
+    pub(crate) fn has_valid_size(&self, request_count: usize, deadlines: &Deadlines) -> bool {
+        request_count <= 1 || self.cost as usize <= 2 * deadlines.get_quantum()
+    }
+
     /// The real time for which this report is watched under one leader.
     pub(crate) fn get_lifetime_ms(&self, deadlines: &Deadlines) -> u64 {
         LIFETIME_DEADLINES * deadlines.get_deadline_ms()

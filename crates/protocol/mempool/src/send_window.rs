@@ -1,5 +1,7 @@
 //! Flow control between a validator and the leader (rule R1). The chain is the acknowledgement.
 
+use std::cmp::Reverse;
+
 use silverbrook_types::Time;
 use silverbrook_types::limits::{MAX_BATCH_OPERATIONS, MAX_REQUEST_OPERATIONS};
 
@@ -36,10 +38,28 @@ pub struct CreditPool {
 }
 
 impl CreditPool {
-    /// `None` if the credit would not hold one full request. The leader holds `queued_cost`.
-    pub fn grant_credit(&mut self, now: Time, queued_cost: usize) -> Option<usize> {
+    /// `None` if the credit would not hold one full request. The leader holds `own_cost` of the
+    /// requester, and `queued_costs` of all validators.
+    pub fn grant_credit(
+        &mut self,
+        now: Time,
+        own_cost: usize,
+        mut queued_costs: Vec<usize>,
+    ) -> Option<usize> {
         let share_count = MIN_CREDIT_SHARE_COUNT + self.recent_count.get_sum(now) as usize;
-        let cost = TOTAL_INITIAL_COST.saturating_sub(queued_cost) / share_count;
+        // The share if each of the `capped_count` longest queues counts only for one share.
+        let compute_share = |capped_count: usize, uncapped_cost: usize| {
+            TOTAL_INITIAL_COST.saturating_sub(uncapped_cost) / (share_count + capped_count)
+        };
+        let mut uncapped_cost = queued_costs.iter().sum();
+        let mut cost = compute_share(0, uncapped_cost);
+        // A longer queue does not delay a shorter one (rule R2), so it must not take that one's credit.
+        queued_costs.sort_unstable_by_key(|&queued_cost| Reverse(queued_cost));
+        for (queued_cost, capped_count) in queued_costs.into_iter().zip(1..) {
+            uncapped_cost -= queued_cost;
+            let share = compute_share(capped_count, uncapped_cost);
+            cost = if share > own_cost { cost.max(share) } else { cost };
+        }
         (cost >= MAX_REQUEST_OPERATIONS).then(|| {
             self.recent_count.add_cost(now, 1);
             cost

@@ -62,7 +62,7 @@ impl WatchList {
         deadlines: &Deadlines,
     ) -> bool {
         let id = ReportId::new(reporter, &requests);
-        if requests.len() > 1 && id.cost as usize > 2 * deadlines.get_quantum()
+        if !id.has_valid_size(requests.len(), deadlines)
             || !self.limiters.entry(reporter).or_default().try_acquire(now, id, deadlines, 85)
         {
             return false;
@@ -141,15 +141,20 @@ impl WatchList {
         let total_cost: u64 = self.watches.values().flatten().map(get_cost).sum();
         let (clock_ms, slot) = (deadlines.clock.read_ms(now), Complaint::compute_slot(now.unix_ms));
         let due_ms = clock_ms + 1000 * total_cost / deadlines.total_share.max(1);
+        // Under a backlog every validator reports. One frame then names the reports of a whole wait.
+        let has_due_notice = self.watches.values().flatten().any(|watch| {
+            clock_ms >= watch.timing.map_or(due_ms, |timing| timing.due_ms)
+                && !watch.has_sent_notice
+                && !watch.is_ordered(history)
+        });
         let mut poll_watch = |watch: &mut Watch| {
             let Timing { start_ms, due_ms } =
                 *watch.timing.get_or_insert(Timing { start_ms: now.monotonic_ms, due_ms });
             if now.since(start_ms) > watch.id.get_lifetime_ms(deadlines) {
                 return false;
             }
-            let is_missing = |&index: &usize| !history.is_excluded(&watch.requests[index].request);
-            let is_ordered = !watch.outstanding.iter().any(is_missing);
-            if clock_ms >= due_ms && !is_ordered && !watch.has_sent_notice {
+            let is_ordered = watch.is_ordered(history);
+            if has_due_notice && !is_ordered && !watch.has_sent_notice {
                 watch.has_sent_notice = true;
                 actions.notices.push(watch.id);
             }
@@ -180,12 +185,21 @@ impl WatchList {
         }
     }
 
+    /// The watched reports, each with its reporter.
+    pub fn iterate_reports(&self) -> impl Iterator<Item = (ValidatorIndex, &[SignedRequest])> {
+        self.watches.values().flatten().map(|watch| (watch.id.reporter, &watch.requests[..]))
+    }
+
     pub fn is_empty(&self) -> bool {
         self.watches.is_empty()
     }
 }
 
 impl Watch {
+    fn is_ordered(&self, history: &RequestHistory) -> bool {
+        self.outstanding.iter().all(|&index| history.is_excluded(&self.requests[index].request))
+    }
+
     /// Returns whether any request remains.
     fn retain_outstanding(&mut self, now: Time, history: &RequestHistory) -> bool {
         let requests = &self.requests;

@@ -8,12 +8,13 @@ use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
 use silverbrook_peers::PeerTable;
 use silverbrook_types::limits::RETRY_INTERVAL_MS;
-use silverbrook_types::{Throttle, ValidatorIndex};
+use silverbrook_types::{Throttle, Time, ValidatorIndex};
 
 use crate::check_delay::{CheckDelay, is_outlier};
 use crate::monitor::ProbeResults;
 use crate::outbox::Outbox;
 use crate::settings::{MAX_CLAIMED_THREADS, Profile, ProfileTable, Settings};
+use crate::site_label::SiteTracker;
 use crate::view::View;
 use crate::{Message, PacingTuning, PeerStatus, StatusKind};
 
@@ -52,8 +53,7 @@ pub struct Gossip {
     unanswered_count: u32,
     /// Limits the certificates that each peer gets to those of an honest rate of exchanges.
     repair_timers: BTreeMap<ValidatorIndex, Throttle>,
-    /// The lowest random label in this validator's site, as far as probes have spread it.
-    site: u32,
+    site: SiteTracker,
     /// The leader that was last told this validator's profile and site, and those.
     published: Option<(ValidatorIndex, (Profile, u32))>,
     publication_timer: Throttle,
@@ -84,7 +84,7 @@ impl Gossip {
             publication_timer: Throttle::default(),
             standby_draw: rng.random(),
             is_in_prover_pool: false,
-            site: rng.random(),
+            site: SiteTracker::new(rng.random()),
             rng,
         }
     }
@@ -130,8 +130,8 @@ impl Gossip {
         self.unanswered_count > ISOLATION_PROBE_COUNT
     }
 
-    pub fn site(&self) -> u32 {
-        self.site
+    pub fn get_site(&self, now: Time) -> u32 {
+        self.site.get_label(now).get_value()
     }
 
     pub fn is_in_prover_pool(&self) -> bool {
@@ -194,7 +194,7 @@ impl Gossip {
                 self.unanswered_count = 0;
                 self.profiles.set_round_trip_ms(from, view.now.since(probe_ms));
                 if view.now.since(probe_ms) <= MAX_SITE_ROUND_TRIP_MS {
-                    self.site = self.site.min(status.site);
+                    self.site.record_nearby_label(view.now, status.site);
                 }
                 if view.now.since(probe_ms) <= get_probe_timeout_ms(&view.settings) {
                     self.probe_results.timely_count += 1;
@@ -228,7 +228,7 @@ impl Gossip {
                 self.send_status(view, peer, StatusKind::Probe, outbox);
             }
         }
-        let (leader, profile) = (view.get_leader(), (self.profiles.own(), self.site));
+        let (leader, profile) = (view.get_leader(), (self.profiles.own(), self.get_site(view.now)));
         let is_due = self.publication_timer.try_acquire(view.now, 2 * RETRY_INTERVAL_MS);
         if self.published.is_none_or(|last| last.0 != leader || is_due && last.1 != profile) {
             self.published = Some((leader, profile));
@@ -284,7 +284,7 @@ impl Gossip {
             contiguous_height: view.certificates.get_contiguous_height(),
             proved_height: view.finality.get_proved_height(),
             profile: self.profiles.own(),
-            site: self.site,
+            site: self.site.get_label(view.now),
             response_delay_ms: self.response_delay_ms,
             check_delay_ms: self.check_delay.get_average_ms().try_into().ok(),
             has_timely_probe: view.now.since(self.timely_reply_ms)

@@ -15,6 +15,8 @@ const CAUGHT_UP_LAG: u64 = 16;
 const BEHIND_TIMEOUT_MS: u64 = 5000;
 /// A validator whose lag has been the same for this long has no peer that serves it.
 const STALL_TIMEOUT_MS: u64 = 2000;
+/// The same with a quorum of links, whose peers may all lack the heights. It outlasts the repeats of a request.
+const LINKED_STALL_TIMEOUT_MS: u64 = 30_000;
 /// Bound on the arrivals that are kept. Further certificates count as having come with the last.
 const MAX_ARRIVAL_COUNT: usize = 4 * MAX_UNFINALIZED_BATCHES as usize;
 
@@ -46,10 +48,11 @@ impl LagTracker {
         self.behind_ms.is_some()
     }
 
-    /// Whether this validator is behind, and may expect that to end. Without a quorum of links and
-    /// without progress it cannot, and serves the reads that it served before it learned of its lag.
-    pub fn is_catching_up(&self, now_ms: u64, has_quorum: bool) -> bool {
-        self.is_behind() && (has_quorum || now_ms < self.last_change.1 + STALL_TIMEOUT_MS)
+    /// Whether this validator is behind, and may expect that to end. Without progress it cannot, and
+    /// serves the reads that it served before it learned of its lag.
+    pub fn is_catching_up(&self, now_ms: u64, has_quorum: bool, is_fetching: bool) -> bool {
+        let timeout_ms = if has_quorum { LINKED_STALL_TIMEOUT_MS } else { STALL_TIMEOUT_MS };
+        self.is_behind() && (has_quorum && is_fetching || now_ms < self.last_change.1 + timeout_ms)
     }
 
     /// For how long a certified batch has been missing from the chain, beyond the time of one pull.

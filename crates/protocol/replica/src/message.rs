@@ -14,7 +14,7 @@ use silverbrook_types::{
     deserialize_requests,
 };
 
-use crate::{CollectorPlan, Evidence, Profile, VoteSums};
+use crate::{CollectorPlan, Evidence, Profile, SiteLabel, VoteSums};
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 #[expect(clippy::large_enum_variant, reason = "a message is moved once; boxing would allocate")]
@@ -113,7 +113,7 @@ pub struct PeerStatus {
     pub proved_height: Height,
     pub profile: Profile,
     /// The lowest label that the sender has drawn or heard from a nearby peer (rule B1).
-    pub site: u32,
+    pub site: SiteLabel,
     /// The longest recent time for which the sender did not run, or waited for its disk (rule L1).
     pub response_delay_ms: u32,
     /// The usual time that the sender takes to check a proof (rule O6).

@@ -200,9 +200,12 @@ fn r1_full_window_asks_for_credit_at_a_bounded_rate_and_a_false_credit_is_bounde
 #[test]
 fn r1_credits_fall_with_the_recent_ones_and_with_the_queue_of_the_leader() {
     let mut pool = CreditPool::default();
-    let costs = Vec::from_iter((0..400).filter_map(|_| pool.grant_credit(create_time(0), 0)));
+    let costs =
+        Vec::from_iter((0..400).filter_map(|_| pool.grant_credit(create_time(0), 0, Vec::new())));
     assert_eq!((costs[0], costs.len()), (MAX_WINDOW_COST, 125));
     assert!(costs.iter().sum::<usize>() < 15 * MAX_WINDOW_COST);
-    let costs = [4, 2].map(|count| pool.grant_credit(create_time(5000), count * MAX_WINDOW_COST));
+    let costs = [4, 2].map(|count| {
+        pool.grant_credit(create_time(5000), MAX_WINDOW_COST, vec![MAX_WINDOW_COST; count])
+    });
     assert_eq!(costs, [None, Some(MAX_WINDOW_COST / 2)]);
 }

@@ -47,11 +47,35 @@ fn r1_small_requests_use_up_the_credit_before_and_after_their_check() {
     for sender in 0..4 {
         assert!(forward_requests(&mut queue, sender, 0..6500, 5));
     }
-    assert_eq!(queue.grant_credit(NOW), None);
+    assert_eq!(queue.grant_credit(NOW, ValidatorIndex(0)), None);
     check_requests(&mut queue);
-    assert_eq!(queue.grant_credit(NOW), None);
+    assert_eq!(queue.grant_credit(NOW, ValidatorIndex(0)), None);
     cut_batch(&mut queue, &create_history(), 2000);
-    assert!(queue.grant_credit(NOW).is_some());
+    assert!(queue.grant_credit(NOW, ValidatorIndex(0)).is_some());
+}
+
+#[test]
+fn r1_validators_with_full_accounts_leave_credit_for_one_with_a_short_queue() {
+    let mut queue = LeaderQueue::new(&create_committee(16));
+    for sender in 1..=5 {
+        assert!(forward_requests(&mut queue, sender, 0..80, 1000));
+    }
+    assert_eq!(queue.grant_credit(NOW, ValidatorIndex(1)), None);
+    // Of 8 full batches, each of the five counts for one share beside the four of an idle leader.
+    assert_eq!(queue.grant_credit(NOW, ValidatorIndex(0)), Some(8 * 16_384 / 9));
+}
+
+#[test]
+fn r4_report_gets_four_times_the_share_of_a_member() {
+    let (mut queue, history) = (create_queue(), create_history());
+    assert!(forward_requests(&mut queue, 0, 0..100, 20));
+    let requests: Vec<_> = (100..108).map(|id| create_request(1, id, 20)).collect();
+    let (reporter, id) = (ValidatorIndex(1), ReportId::new(ValidatorIndex(1), &requests));
+    assert!(queue.handle_requests(NOW, (reporter, Some(id)), requests, &history, true));
+    assert!(queue.has_report(id));
+    let ids = cut_batch(&mut queue, &history, 10 * 16);
+    assert_eq!(ids.iter().filter(|&&id| id >= 100).count(), 8, "{ids:?}");
+    assert!(!queue.has_report(id));
 }
 
 #[test]
@@ -156,7 +180,7 @@ fn r4_pulled_report_passes_the_backlog_of_its_member() {
     forward_requests(&mut queue, 0, 0..100, 10);
     let source = (ValidatorIndex(2), Some(ReportId::new(ValidatorIndex(0), &requests)));
     queue.handle_requests(NOW, source, requests, &create_history(), true);
-    assert_eq!(cut_batch(&mut queue, &create_history(), 18), [0, 99, 1]);
+    assert_eq!(cut_batch(&mut queue, &create_history(), 18), [99, 0, 1]);
 }
 
 #[test]

@@ -48,6 +48,45 @@ fn count_pulls(fetcher: &mut ReportFetcher, time_ms: u64) -> usize {
 }
 
 #[test]
+fn r4_leader_pulls_no_report_that_it_has_and_queues_it_again_only_when_none_of_it_is_queued() {
+    let (mut fetcher, history) = (ReportFetcher::new(&create_committee(7)), create_history());
+    let requests = vec![create_request(0, 0, 10)];
+    let poll_reports = |fetcher: &mut ReportFetcher, time_ms, is_queued| {
+        fetcher.poll_due_reports(create_time(time_ms), &history, &DEADLINES, |_| is_queued)
+    };
+    assert!(fetcher.insert_report(create_time(0), REPORTER, &requests, &DEADLINES));
+    let expected = [(create_id(0), requests)];
+    assert_eq!(poll_reports(&mut fetcher, 0, false), expected);
+    assert_eq!(poll_reports(&mut fetcher, 100, false), []);
+    (0..7).for_each(|watcher| assert!(send_notice(&mut fetcher, watcher, 0)));
+    assert_eq!(count_pulls(&mut fetcher, 100), 0);
+    assert_eq!(poll_reports(&mut fetcher, 200, true), []);
+    assert_eq!(poll_reports(&mut fetcher, 300, false), expected);
+}
+
+#[test]
+fn r4_watcher_names_the_reports_of_a_whole_wait_in_one_notice() {
+    let mut fixture = Fixture::new();
+    // A report of the cost 100 adds 100 ms to the wait.
+    fixture.deadlines.total_share = 1000;
+    let mut frame_count = 0;
+    for reporter in 0..40 {
+        let (now, requests) =
+            (create_time(70 * reporter), vec![create_request(0, reporter.into(), 100)]);
+        let Fixture { watches, history, deadlines, .. } = &mut fixture;
+        assert!(watches.handle_report(
+            now,
+            ValidatorIndex(reporter as u16),
+            requests,
+            history,
+            deadlines
+        ));
+        frame_count += usize::from(fixture.count_actions(70 * reporter).0 > 0);
+    }
+    assert!((1..=5).contains(&frame_count), "{frame_count} notices");
+}
+
+#[test]
 fn r5_each_leader_gets_one_notice_and_a_whole_deadline() {
     let mut fixture = Fixture::new();
     fixture.handle_report(0, &[create_request(0, 0, 10)]);

@@ -84,8 +84,21 @@ impl Replica {
             )
     }
 
+    /// Rule R4, for the reports of which the leader has a copy.
+    fn enqueue_due_reports(&mut self, now: Time) {
+        let Some(leader) = &mut self.leader else { return };
+        let SharedState { history, deadlines, .. } = &self.shared;
+        let is_queued = |id| self.queue.has_report(id);
+        for (id, requests) in
+            leader.fetcher_mut().poll_due_reports(now, history, deadlines, is_queued)
+        {
+            self.enqueue_requests(now, (id.reporter, Some(id)), requests);
+        }
+    }
+
     pub(super) fn advance_requests(&mut self, now: Time) {
         self.send_forwards(now);
+        self.enqueue_due_reports(now);
         let (SharedState { context, history, deadlines, .. }, outbox) =
             (&self.shared, &mut self.outbox);
         let leader = self.shared.get_leader();

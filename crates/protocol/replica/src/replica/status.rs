@@ -107,7 +107,11 @@ impl Replica {
     /// See [`Status::is_ready`].
     pub fn is_ready(&self) -> bool {
         self.boot_height.is_some_and(|height| self.outbox.synced_height() >= height)
-            && !self.lag.is_catching_up(self.last_tick_ms, self.has_quorum_of_links())
+            && !self.lag.is_catching_up(
+                self.last_tick_ms,
+                self.has_quorum_of_links(),
+                self.catch_up.is_fetching(),
+            )
     }
 
     pub(super) fn has_quorum_of_links(&self) -> bool {

@@ -55,7 +55,7 @@ impl Cluster {
                     match output {
                         Output::Send { to, message } => {
                             if let Message::Status { status, .. } = &message {
-                                self.site_labels[index] = status.site;
+                                self.site_labels[index] = status.site.get_value();
                             }
                             for to in to.iter().map(|to| to.as_usize()) {
                                 let Some(delay_ms) = get_delay_ms(index, to) else { continue };
@@ -88,7 +88,6 @@ fn create_replica_context(index: usize) -> Context {
 }
 
 #[test]
-#[ignore = "known failure: sites that have once adopted one label keep it"]
 fn b1_sites_have_distinct_labels_again_after_a_period_of_short_round_trips() {
     // Replicas 0 and 1 form one site, and 2 and 3 the other.
     let get_delay_ms = |from: usize, to: usize| Some(if from / 2 == to / 2 { 1 } else { 20 });
@@ -105,7 +104,6 @@ fn b1_sites_have_distinct_labels_again_after_a_period_of_short_round_trips() {
 }
 
 #[test]
-#[ignore = "known failure: a quorum of links counts as a way to catch up, although no peer has the heights"]
 fn f4_validator_that_is_behind_and_linked_only_to_peers_without_history_serves_reads_again() {
     let committee = create_committee(REPLICA_COUNT as u16);
     let header = FinalityHeader { height: Height(200), ..*committee.start_header() };

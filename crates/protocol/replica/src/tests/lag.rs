@@ -34,7 +34,7 @@ fn f4_validator_that_is_behind_and_has_lost_its_peers_serves_reads_again() {
     for (now_ms, has_quorum, expected) in
         [(2999, false, true), (3000, false, false), (3000, true, true)]
     {
-        assert_eq!(tracker.is_catching_up(now_ms, has_quorum), expected, "at {now_ms} ms");
+        assert_eq!(tracker.is_catching_up(now_ms, has_quorum, false), expected, "at {now_ms} ms");
     }
 }
 

@@ -32,6 +32,27 @@ fn validator_that_is_behind_pulls_at_most_one_proof_for_each_height() {
     });
 }
 
+/// The partition ends at 34 s, and half of the validators have 2 vCPUs.
+#[test]
+fn site_that_was_cut_off_under_the_peak_load_fetches_every_height_in_half_that_time() {
+    let options = CaseOptions {
+        large_machines: Some(8),
+        library_clients: true,
+        requests: 100,
+        onset: 4,
+        duration: 50,
+        ..CaseOptions::new(16)
+    };
+    check_seeds(
+        2,
+        |seed| Case::Partition.create_scenario(&options, seed),
+        |_, report| {
+            println!("{} heights behind, until {} ms", report.max_height_lag, report.lag_end_ms);
+            report.term == 0 && report.lag_end_ms < 34_000 + 15_000
+        },
+    );
+}
+
 /// With fast provers the ledger adds over 20 heights a second. The partition ends at 34 s.
 #[test]
 fn site_that_was_cut_off_under_the_peak_load_fetches_every_height_within_ten_seconds() {
@@ -81,7 +102,6 @@ fn starved_validators_that_catch_up_do_not_help_a_faulty_third_to_replace_the_le
 
 /// The validators are down for 8 s, so the next leader drains a backlog of small requests.
 #[test]
-#[ignore = "known failure: on 1 of 10 seeds, overdue reports replace the honest successor"]
 fn power_loss_of_all_validators_replaces_only_the_leader_that_restarted() {
     let options = CaseOptions {
         steal: Some(100),

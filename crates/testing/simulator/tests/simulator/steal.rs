@@ -52,7 +52,6 @@ fn third_that_sends_junk_proofs_leaves_a_settled_p99_within_one_and_a_half_secon
 }
 
 #[test]
-#[ignore = "known failure: an honest leader is replaced on 2 of 48 seeds, one of them seed 5"]
 fn colluding_third_leaves_an_honest_leader_a_settled_p99_within_two_seconds() {
     check_case(Case::Attack(Kind::Colluding), 0, 2000);
 }
