@@ -28,9 +28,17 @@ A statement, the past balance of one account, and the completeness of a search h
 - **Always ask f + 1.** With 400 validators, each page would be computed 267 times, and after pruning only the own validator has the answer to a search.
 - **Derive them from the proved feed.** That shows every omission, but reads the member's whole feed for the period instead of an index, and a statement also needs a proved balance at one end, which for a past height is the table of all accounts.
 
-**Decision.** One other validator must give the same page, or a part of it, which is then the result. Up to four are asked in turn. If none confirms the page and one contradicts it, f + 1 decide.
-So the own validator cannot change a read alone, and faulty others can force the expensive case only if all four are faulty. The cost is a second computation of each page, after the first, and up to half of the timeout if the others are silent. It was not measured.
+**First decision.** One of up to four other validators had to give the same page. The own validator's answer stood alone if they were down, suspended, busy or had pruned it, so their refusal lowered the verification. [That was a bug](bugs/known-k13-own-validator-alters-unproved-reads.md).
 
-A part is the result only if more witnesses give a page than have pruned it, or [a faulty one could shorten every page](bugs/late-witness-shortens-pruned-search-for-ever.md). A witness that fails to confirm [is asked last](bugs/late-silent-witness-delays-every-page.md).
+**Decision.** Both rejected ways are now the fallbacks, in this order:
 
-The own validator's answer still stands if those four are down or half of them have pruned it, and a second faulty validator can confirm a false one. A caller that needs the proof can have it today: `feed --account` and `--reference-prefix` filter the proved feed, and `balance --proof` checks a past balance against the state root.
+1. f others confirm the page, and at most three. They are asked at once, and three more may replace those that fail. With up to 12 validators, that is f + 1 in all. Beyond, one contradiction ends this step.
+2. The page is derived from proofs. A search scans the proved feed for a quarter of the timeout, and returns what it has found. A statement needs no table of accounts after all: it subtracts the feed's later payments from the account's certified balance, and caches the balances at its start, cursor and end.
+3. f + 1 validators agree. Otherwise the read is refused.
+
+A part of the page counts as confirmed only if it has an entry, or [a faulty witness could shorten every page](bugs/late-witness-shortens-pruned-search-for-ever.md). A witness that fails to confirm [is asked last](bugs/late-silent-witness-delays-every-page.md), and so is a suspended one.
+
+**Cost.** From 10 validators on, four compute each page instead of two. A search of pruned heights downloads the member's feed of those heights. The feed of pruned heights from version 0.1.0 is refused without `--validator`, since nothing proves it.
+
+**Open.** From 13 validators on, the own one and three witnesses are within f. Only a proof for every page closes that, and a member's month-end statements would then read its whole feed once for each account.
+A chain for each account would make that cheap, and needs a new header. `own_validator_and_three_witnesses_of_thirteen_change_no_past_balance` shows it.

@@ -10,4 +10,4 @@
 
 **Open.** A faulty witness can still shorten pages while no correct one answers at all.
 
-**Tests:** `pruning::faulty_witness_does_not_shorten_a_page_that_the_others_have_pruned` and `contradicted_page_of_the_trusted_validator_is_cut_to_the_agreed_prefix`.
+**Tests:** `pruning::faulty_witness_does_not_shorten_a_page_that_the_others_have_pruned_or_do_not_serve` and `contradicted_page_of_the_trusted_validator_is_replaced_by_the_proved_one`.

@@ -6,4 +6,4 @@
 
 **Fix.** After a 410 the client asks the member's validator, and then the others, until one proves the page or f + 1 have refused. The fallback then needs equal answers from f + 1 validators, unless `--validator` names one. See [the decision](../read-verification.md).
 
-**Test:** `one_lying_validator_changes_no_read_but_the_unproved_ones_of_its_own_member`.
+**Test:** `one_lying_validator_changes_no_read_of_a_command`.

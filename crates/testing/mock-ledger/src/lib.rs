@@ -248,6 +248,16 @@ impl MockLedger {
         }
     }
 
+    /// The feed of `member` in a ledger whose heights through `height` are all empty.
+    pub fn prove_empty_feed(&self, member: MemberIndex, height: Height) -> Certified<TransferPage> {
+        let (certificate, _, lanes) =
+            self.certify_header(&self.records.lock(), &Batch::default(), height, &[], 3);
+        let (start, proof) =
+            (LaneHead::default(), lanes.table.get_proof(ChainIndex::from_feed(member)));
+        let value = TransferPage { start, links: Vec::new(), proof, is_caught_up: true };
+        Certified { certificate, value }
+    }
+
     fn certify_batch(
         &self,
         records: &Records,

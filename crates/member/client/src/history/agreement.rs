@@ -11,8 +11,8 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::HistoryReader;
+use super::prefix::Page;
 use super::tally::{Answer, PrefixTest, Tally, is_pruned};
-use super::witness::Confirmation;
 use crate::failover::{LastError, add_jitter};
 use crate::{CallError, ClientError, ProofError};
 
@@ -27,6 +27,8 @@ const SILENCE_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_PAGE_BYTES: usize = 2 << 20;
 
 enum Agreement<T> {
+    /// Only the trusted validator has given it.
+    Unconfirmed(Answer<T>),
     Reached(Answer<T>),
     /// Too few validators keep the answer. A correct one has pruned the heights below `bound`.
     Pruned {
@@ -36,45 +38,40 @@ enum Agreement<T> {
 }
 
 impl HistoryReader {
-    /// All correct validators must give the same answer for `path`, or answers of which one is a prefix of the other.
-    pub(super) async fn read_agreed<T: DeserializeOwned + Eq>(
+    /// All correct validators must give the same page for `path`, or pages of which one is a prefix of the other.
+    /// If too few confirm the trusted validator's, the result is that of `prove_page`, or else that of more
+    /// validators than may be faulty.
+    pub(super) async fn read_agreed<T: Page>(
         &self,
         path: &str,
         is_prefix: PrefixTest<'_, T>,
+        prove_page: impl Future<Output = Result<Option<T>, ClientError>>,
     ) -> Result<T, ClientError> {
+        let (page, is_agreed) = self.read_first_page(path, is_prefix).await?;
+        if is_agreed || self.client.route.is_pinned() {
+            return Ok(page);
+        } else if let Some(confirmed) = Box::pin(self.confirm_page(path, page, is_prefix)).await {
+            return Ok(confirmed);
+        } else if let Some(proved) = prove_page.await? {
+            return Ok(proved);
+        }
+        let reader = Self { trusted_validator: None, ..self.clone() };
+        Ok(Box::pin(reader.read_first_page(path, is_prefix)).await?.0)
+    }
+
+    /// The page of the trusted validator with `false`, or that of more validators than may be faulty with `true`.
+    async fn read_first_page<T: Page>(
+        &self,
+        path: &str,
+        is_prefix: PrefixTest<'_, T>,
+    ) -> Result<(T, bool), ClientError> {
         let deadline = Instant::now() + self.timeout;
         match self.collect_answers(path, is_prefix, deadline).await? {
-            Agreement::Reached(Ok(value)) if self.trusted_validator.is_some() => {
-                Box::pin(self.check_trusted_answer(path, value, is_prefix)).await
-            }
-            Agreement::Reached(answer) => answer.map_err(ClientError::Refused),
+            Agreement::Unconfirmed(answer) => Ok((answer.map_err(ClientError::Refused)?, false)),
+            Agreement::Reached(answer) => Ok((answer.map_err(ClientError::Refused)?, true)),
             Agreement::Pruned { bound, refusals } => {
                 Err(ClientError::Pruned(self.find_first_kept(bound, refusals, deadline).await))
             }
-        }
-    }
-
-    /// Returns `value`, a part of it, or the answer of more validators than may be faulty.
-    async fn check_trusted_answer<T: DeserializeOwned + Eq>(
-        &self,
-        path: &str,
-        value: T,
-        is_prefix: PrefixTest<'_, T>,
-    ) -> Result<T, ClientError> {
-        let is_mostly_pruned = match self.confirm_answer(path, &value, is_prefix).await {
-            Confirmation::Confirmed | Confirmation::Unavailable => return Ok(value),
-            Confirmation::Prefix(prefix) => return Ok(prefix),
-            Confirmation::Contradicted { is_mostly_pruned } => is_mostly_pruned,
-        };
-        let reader = Self { trusted_validator: None, ..self.clone() };
-        match reader.collect_answers(path, is_prefix, Instant::now() + self.timeout).await? {
-            // The trusted validator counts towards a prefix, so faulty ones may have chosen its end.
-            Agreement::Reached(Ok(agreed)) if is_mostly_pruned && is_prefix(&agreed, &value) => {
-                Ok(value)
-            }
-            Agreement::Reached(answer) => answer.map_err(ClientError::Refused),
-            // Otherwise one faulty validator could deny the heights that only the trusted one keeps.
-            Agreement::Pruned { .. } => Ok(value),
         }
     }
 
@@ -104,7 +101,9 @@ impl HistoryReader {
                     (pruned_height, claims) = (height, refusals);
                 }
                 // A failure does not show that `height` is pruned.
-                Ok(Agreement::Reached(_)) | Err(_) => bound = claim.clone(),
+                Ok(Agreement::Unconfirmed(_) | Agreement::Reached(_)) | Err(_) => {
+                    bound = claim.clone()
+                }
             }
         }
     }
@@ -140,7 +139,7 @@ impl HistoryReader {
             && let Some(answer) = self.ask_trusted(validator, path).await
             && !is_pruned(&answer)
         {
-            return Ok(Agreement::Reached(answer));
+            return Ok(Agreement::Unconfirmed(answer));
         }
         let (committee, last_error) = (client.committee(), LastError::default());
         // A removed validator never answers, so its retries would occupy a concurrent call for ever.
@@ -201,7 +200,10 @@ impl HistoryReader {
                 biased;
                 Some((validator, answer)) = answers.next() => {
                     if let Some(answer) = tally.add_answer(validator, answer) {
-                        return Ok(Agreement::Reached(answer));
+                        return Ok(match Some(validator) == trusted {
+                            true => Agreement::Unconfirmed(answer),
+                            false => Agreement::Reached(answer),
+                        });
                     }
                 }
                 _ = failed.changed() => {}
@@ -237,10 +239,12 @@ impl HistoryReader {
             Err(CallError::Refused(problem)) if Some(problem.code) == self.disproved_refusal => {
                 Err(problem.into())
             }
-            // The own validator may run an earlier release, so only the others show that a query is invalid.
+            // The own validator may lie or run an earlier release, so only the others show that a query is invalid.
             Err(CallError::Refused(problem))
-                if problem.status == 400
-                    && self.trusted_validator == Some(validator)
+                if !matches!(
+                    problem.code,
+                    ErrorCode::HistoryPruned | ErrorCode::UnknownAccount
+                ) && self.trusted_validator == Some(validator)
                     && self.client.route.list_validators().len() > 1 =>
             {
                 Err(problem.into())

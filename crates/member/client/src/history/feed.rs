@@ -86,8 +86,7 @@ impl HistoryReader {
         let wait_ms = query.to_height.map_or(query.wait_ms, |_| Some(0));
         self.wait_for_height(cursor.height, wait_ms).await?;
         if query.reference.is_some() {
-            let page = self.read_unproved_feed(member, query, None).await?;
-            return self.prove_matches(member, query, page).await;
+            return self.search_feed(member, query).await;
         }
         self.read_listing_page(member, query).await
     }
@@ -186,13 +185,24 @@ impl HistoryReader {
         Ok(proved)
     }
 
-    /// For a search, and for heights that precede the chains or the first checkpoint that is kept.
+    /// For heights that precede the chains or the first checkpoint that is kept.
     /// The page ends at `last_height` at the latest.
     async fn read_unproved_feed(
         &self,
         member: MemberIndex,
         query: &FeedQuery,
         last_height: Option<Height>,
+    ) -> Result<FeedPage, ClientError> {
+        self.read_agreed_feed(member, query, last_height, ready(Ok(None))).await
+    }
+
+    /// The page of [`Self::read_agreed`] for `query`.
+    pub(super) async fn read_agreed_feed(
+        &self,
+        member: MemberIndex,
+        query: &FeedQuery,
+        last_height: Option<Height>,
+        prove_page: impl Future<Output = Result<Option<FeedPage>, ClientError>>,
     ) -> Result<FeedPage, ClientError> {
         let height = self.resolve_last_height(query.to_height).await?;
         let to_height = Some(last_height.unwrap_or(height).min(height));
@@ -204,7 +214,7 @@ impl HistoryReader {
         };
         let path = append_query(&paths::format_feed(member), &query);
         let is_prefix = |short: &_, long: &_| is_feed_prefix(query.get_start(), short, long);
-        let page: FeedPage = self.read_agreed(&path, &is_prefix).await?;
+        let page = self.read_agreed(&path, &is_prefix, prove_page).await?;
         Ok(FeedPage { height, is_caught_up: page.next_cursor.position.height > height, ..page })
     }
 
@@ -262,7 +272,7 @@ impl HistoryReader {
     }
 
     /// Returns `None` if no validator supplies the page, because history that its proof needs is pruned.
-    async fn read_transfer_page(
+    pub(super) async fn read_transfer_page(
         &self,
         member: MemberIndex,
         query: LaneQuery,

@@ -1,7 +1,8 @@
 //! Feeds, statements and past balances that depend on no single other member's validator.
 //!
 //! A feed page and a table of all accounts carry a proof. Any other answer is accepted from the
-//! caller's own validator unless others contradict it, or from more validators than may be faulty.
+//! caller's own validator if others confirm it, and otherwise derived from the proved feed, or accepted
+//! from more validators than may be faulty.
 
 mod agreement;
 mod feed;
@@ -12,6 +13,7 @@ mod past;
 mod period;
 mod prefix;
 mod search;
+mod statement;
 mod tally;
 mod witness;
 
@@ -30,6 +32,7 @@ use self::feed_cache::FeedCache;
 pub use self::filter::{Direction, FeedFilter, FeedStart};
 pub use self::past::PeriodHeights;
 pub use self::period::{Day, LedgerPoint, Period, PeriodError, Rfc3339Time, Zone};
+use self::statement::BalanceCache;
 use self::witness::WitnessFailures;
 use crate::{Client, ClientError};
 
@@ -46,13 +49,13 @@ pub struct HistoryReader {
     /// Held by the one call that waits at a validator for the next height, on behalf of all.
     height_poll: Arc<Mutex<()>>,
     feed_cache: Arc<FeedCache>,
+    balance_cache: Arc<BalanceCache>,
     witness_failures: Arc<WitnessFailures>,
 }
 
 impl HistoryReader {
-    /// `trusted_validator` is the caller's own, whose answers need only one confirmation, or none if
-    /// no other validator has them. `timeout`
-    /// applies to each step of a read, after the query's `wait_ms`.
+    /// `trusted_validator` is the caller's own, which is asked first. Its answers need no confirmation
+    /// if `client` is pinned to it. `timeout` applies to each step of a read, after the query's `wait_ms`.
     pub fn new(
         client: &Client,
         trusted_validator: Option<ValidatorIndex>,
@@ -66,6 +69,7 @@ impl HistoryReader {
             timeout,
             height_poll: Arc::default(),
             feed_cache: Arc::default(),
+            balance_cache: Arc::default(),
             witness_failures: Arc::default(),
         }
     }
@@ -128,13 +132,14 @@ impl HistoryReader {
         });
         let bounds = (query.cursor.unwrap_or(first).position, end);
         let is_prefix = |short: &_, long: &_| prefix::is_statement_prefix(bounds, short, long);
-        match self.read_agreed(&path, &is_prefix).await {
+        let prove_page = || Box::pin(self.prove_statement_page(account, query));
+        match self.read_agreed(&path, &is_prefix, prove_page()).await {
             Err(ClientError::Refused(Problem {
                 code: code @ ErrorCode::UnknownAccount, ..
             })) => {
                 self.client.get_account(account, Height(0), self.timeout).await?.to_record()?;
                 Self { disproved_refusal: Some(code), ..self.clone() }
-                    .read_agreed(&path, &is_prefix)
+                    .read_agreed(&path, &is_prefix, prove_page())
                     .await
             }
             result => result,

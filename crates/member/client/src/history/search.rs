@@ -1,12 +1,14 @@
-//! Proves the matches of a search by reference. The trusted validator only names their heights, so even
-//! without a witness it can neither forge nor alter one.
+//! Proves a search by reference. The validators only name the heights of its matches, so they can neither forge
+//! nor alter one. If too few confirm that the trusted one has named all, the proved feed is scanned.
 
 use std::collections::BTreeSet;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use futures_util::{StreamExt, TryStreamExt, stream};
 use silverbrook_api::{Cursor, DEFAULT_PAGE_ENTRIES, FeedEntry, FeedPage, FeedQuery, PageCursor};
 use silverbrook_types::MemberIndex;
 use silverbrook_types::limits::MAX_PAGE_ENTRIES;
+use tokio::time::Instant;
 
 use super::HistoryReader;
 use crate::ClientError;
@@ -16,8 +18,49 @@ const MAX_PAGE_HEIGHTS: usize = DEFAULT_PAGE_ENTRIES;
 const MAX_CONCURRENT_PROOFS: usize = 4;
 
 impl HistoryReader {
+    /// For a `query` with a reference, whose heights are finalized.
+    pub(super) async fn search_feed(
+        &self,
+        member: MemberIndex,
+        query: &FeedQuery,
+    ) -> Result<FeedPage, ClientError> {
+        let to_height = Some(self.resolve_last_height(query.to_height).await?);
+        let (query, is_scanned) =
+            (&FeedQuery { to_height, ..query.clone() }, AtomicBool::new(false));
+        let scan = Box::pin(async {
+            is_scanned.store(true, Ordering::Relaxed);
+            self.scan_feed(member, query).await.map(Some)
+        });
+        let page = self.read_agreed_feed(member, query, None, scan).await?;
+        if is_scanned.into_inner() {
+            Ok(page)
+        } else {
+            self.prove_matches(member, query, page).await
+        }
+    }
+
+    /// Answers `search` from the feed itself. The page ends after a quarter of the timeout.
+    async fn scan_feed(
+        &self,
+        member: MemberIndex,
+        search: &FeedQuery,
+    ) -> Result<FeedPage, ClientError> {
+        let (deadline, mut matches) = (Instant::now() + self.timeout / 4, Vec::new());
+        let mut query =
+            FeedQuery { reference: None, limit: Some(MAX_PAGE_ENTRIES), ..search.clone() };
+        loop {
+            let page = self.read_listing_page(member, &query).await?;
+            matches.extend(page.entries.into_iter().filter(|entry| is_match(entry, search)));
+            if page.is_caught_up || matches.len() > get_limit(search) || Instant::now() >= deadline
+            {
+                return Ok(truncate_page(FeedPage { entries: matches, ..page }, search));
+            }
+            query.cursor = Some(page.next_cursor);
+        }
+    }
+
     /// Replaces the entries of `page`, the unproved answer to the search `query`, by those of the proved feed.
-    pub(super) async fn prove_matches(
+    async fn prove_matches(
         &self,
         member: MemberIndex,
         query: &FeedQuery,
@@ -42,11 +85,8 @@ impl HistoryReader {
         });
         page.entries = reads.buffered(MAX_CONCURRENT_PROOFS).try_concat().await?;
         page.entries.retain(|entry| entry.record.get_cursor() < end);
-        let limit = query.limit.unwrap_or(DEFAULT_PAGE_ENTRIES).clamp(1, MAX_PAGE_ENTRIES);
-        end = page.entries.get(limit).map_or(end, |entry| entry.record.get_cursor());
-        page.entries.truncate(limit);
-        (page.next_cursor.position, page.is_caught_up) = (end, end.height > page.height);
-        Ok(page)
+        page.next_cursor.position = end;
+        Ok(truncate_page(page, query))
     }
 
     /// The proved entries with the reference of `search`, from `cursor` to the end of its height.
@@ -57,17 +97,32 @@ impl HistoryReader {
         mut cursor: PageCursor,
     ) -> Result<Vec<FeedEntry>, ClientError> {
         let (height, mut matches) = (cursor.position.height, Vec::new());
-        let reference = search.reference.clone().unwrap_or_default().to_string();
         while cursor.position.height <= height {
             let (to_height, limit) = (Some(height), Some(MAX_PAGE_ENTRIES));
             let query =
                 FeedQuery { cursor: Some(cursor), to_height, limit, ..FeedQuery::default() };
             let page = self.read_listing_page(member, &query).await?;
-            matches.extend(
-                page.entries.into_iter().filter(|it| it.record.transfer.reference == reference),
-            );
+            matches.extend(page.entries.into_iter().filter(|entry| is_match(entry, search)));
             cursor = page.next_cursor;
         }
         Ok(matches)
     }
+}
+
+/// A search for 0 finds nothing, since that is no reference.
+fn is_match(entry: &FeedEntry, search: &FeedQuery) -> bool {
+    let found = entry.record.transfer.get_reference();
+    found.zip(search.reference.as_ref()).is_some_and(|(found, it)| found == it.to_string())
+}
+
+fn get_limit(query: &FeedQuery) -> usize {
+    query.limit.unwrap_or(DEFAULT_PAGE_ENTRIES).clamp(1, MAX_PAGE_ENTRIES)
+}
+
+fn truncate_page(mut page: FeedPage, query: &FeedQuery) -> FeedPage {
+    if let Some(next) = page.entries.get(get_limit(query)) {
+        page.next_cursor.position = next.record.get_cursor();
+    }
+    page.entries.truncate(get_limit(query));
+    FeedPage { is_caught_up: page.next_cursor.position.height > page.height, ..page }
 }

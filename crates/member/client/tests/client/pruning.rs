@@ -11,8 +11,8 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use axum::{Json, Router};
 use silverbrook_api::{
-    Cursor, ErrorCode, FeedPage, FeedQuery, PaymentMatches, PaymentQuery, PaymentSearch, Problem,
-    StatementQuery, paths,
+    Cursor, ErrorCode, FeedPage, FeedQuery, LaneQuery, PaymentMatches, PaymentQuery, PaymentSearch,
+    Problem, StatementQuery, paths,
 };
 use silverbrook_client::{Client, ClientError, Endpoint, HistoryReader, LaneReader, VerifiedPage};
 use silverbrook_mock_ledger::{Behaviour, start_ledger};
@@ -89,6 +89,18 @@ async fn serve_feed(mock: Mock, query: HashMap<String, String>) -> Response {
         .into_response()
 }
 
+/// Only a validator that keeps the heights has their proof.
+async fn serve_feed_proof(mock: Mock, query: LaneQuery, proof: Vec<u8>) -> Response {
+    match mock {
+        Keeps(first_height) | Slow(first_height) if query.after.next().0 >= first_height => {
+            proof.into_response()
+        }
+        Keeps(_) | Slow(_) | Evades => Problem::new(ErrorCode::HistoryPruned, "").into_response(),
+        Silent | Withholds(_) => std::future::pending().await,
+        _ => StatusCode::BAD_GATEWAY.into_response(),
+    }
+}
+
 async fn serve_statement(mock: Mock) -> Response {
     if matches!(mock, Behind) {
         let problem = Problem::new(ErrorCode::UnknownAccount, "unknown account");
@@ -108,12 +120,15 @@ async fn start_reader(mocks: [Mock; 4], timeout: Duration) -> (Client, HistoryRe
     let absence = honest.endpoints()[0].get_bytes(&absence_path, 1 << 20).await.unwrap();
     let epochs_path = paths::format_epochs(Epoch(0));
     let epochs = honest.endpoints()[0].get_bytes(&epochs_path, 1 << 20).await.unwrap();
+    let feed = silverbrook_types::encode(&ledger.prove_empty_feed(MemberIndex(0), LAST_HEIGHT));
     let mut urls = Vec::new();
     for mock in mocks {
+        let feed = feed.clone();
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         urls.push(format!("http://{}", listener.local_addr().unwrap()));
         let router = Router::new()
             .route(paths::FEED, get(move |Query(query)| serve_feed(mock, query)))
+            .route(paths::FEED_PROOF, get(move |Query(query)| serve_feed_proof(mock, query, feed)))
             .route(&proof_path, get(proof.clone()))
             .route(&absence_path, get(absence.clone()))
             .route(paths::EPOCHS, get(epochs.clone()))
@@ -217,11 +232,12 @@ async fn read_page_end(reader: &HistoryReader) -> Cursor {
 }
 
 #[tokio::test]
-async fn faulty_witness_does_not_shorten_a_page_that_the_others_have_pruned() {
+async fn faulty_witness_does_not_shorten_a_page_that_the_others_have_pruned_or_do_not_serve() {
     static CALL_COUNT: AtomicUsize = AtomicUsize::new(0);
     for mocks in [
         [Keeps(1), Keeps(6), Keeps(6), Shortens],
         [Keeps(1), Keeps(6), Down, Shortens],
+        [Keeps(1), Down, Down, Shortens],
         [Keeps(1), Keeps(6), Keeps(6), Equivocates(&CALL_COUNT)],
     ] {
         let (_, reader) = start_reader(mocks, LONG_TIMEOUT).await;
@@ -230,11 +246,24 @@ async fn faulty_witness_does_not_shorten_a_page_that_the_others_have_pruned() {
 }
 
 #[tokio::test]
-async fn contradicted_page_of_the_trusted_validator_is_cut_to_the_agreed_prefix() {
+async fn contradicted_page_of_the_trusted_validator_is_replaced_by_the_proved_one() {
     static CALL_COUNT: AtomicUsize = AtomicUsize::new(0);
     let mocks = [Retracts(&CALL_COUNT), Keeps(1), Down, Down];
     let (_, reader) = start_reader(mocks, LONG_TIMEOUT).await;
-    assert_eq!(read_page_end(&reader).await, Cursor { height: Height(1), index: 1 });
+    assert_eq!(read_page_end(&reader).await, Cursor { height: LAST_HEIGHT.next(), index: 0 });
+}
+
+#[tokio::test]
+async fn page_that_nobody_confirms_or_proves_is_refused_unless_the_validator_is_named() {
+    let start = Some(Cursor { height: Height(1), index: 0 });
+    for other in [Down, Keeps(6)] {
+        let timeout = Duration::from_secs(2);
+        let (client, reader) = start_reader([Shortens, other, other, other], timeout).await;
+        assert!(search_from(&reader, start).await.is_err(), "{other:?}");
+        let client = client.pin_validator(ValidatorIndex(0)).unwrap();
+        let reader = HistoryReader::new(&client, Some(ValidatorIndex(0)), LONG_TIMEOUT);
+        search_from(&reader, start).await.unwrap();
+    }
 }
 
 #[tokio::test]
