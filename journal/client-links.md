@@ -55,7 +55,7 @@ next request only when under 256 kB wait for the link, so nothing ages in a queu
 
 Only pages of keys paused their timeout. The table of 2 million accounts has 20 MB, which takes 80 s at 2 Mbit/s, against a timeout of 60 s. Now every call's timeout pauses while its response arrives
 at 256 kbit/s: for up to 70 s, or as long as the largest possible table takes. So a faulty validator can extend a user's timeout by that much, but only while every hedge is as slow.
-The known failure is `call_ends_at_its_timeout_while_a_validator_sends_an_endless_response`.
+The pause [now depends on the call's largest response](bugs/known-k101-trickle-extends-timeout.md).
 
 That alone made `balances` worse: the validator ended each export after 45 s, and the client started again for over 400 s. A longer deadline would let two members block every export for 10 minutes,
 so an export now outlasts its deadline only while it is read and no other call waits. A feed and a statement of 10,000 entries took 26 and 16 s before and after, which is the time of their bytes.

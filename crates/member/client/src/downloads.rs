@@ -154,7 +154,6 @@ mod tests {
     }
 
     #[tokio::test]
-    #[ignore = "known failure: an endless response of 320 kbit/s extends the timeout by 70 s"]
     async fn call_ends_at_its_timeout_while_a_validator_sends_an_endless_response() {
         let (ledger, ..) = start_ledger([Behaviour::Honest; 4]).await;
         let client = crate::Client::new(ledger.genesis.clone(), &vec![String::new(); 4]).unwrap();

@@ -17,11 +17,13 @@ use silverbrook_types::ValidatorIndex;
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
 use crate::backlog::BacklogEntry;
-use crate::downloads::{COMPARISON_INTERVAL, Download, MAX_DOWNLOAD_TIME, compare_downloads};
+use crate::downloads::{
+    COMPARISON_INTERVAL, Download, MAX_DOWNLOAD_TIME, compare_downloads, compute_download_time,
+};
 use crate::failures::Failures;
 use crate::liveness::MAX_SILENCE;
 use crate::routing::Fault;
-use crate::transport::UploadProgress;
+use crate::transport::{MAX_SMALL_BODY_BYTES, UploadProgress};
 use crate::{CallError, Client, ClientError, get_unix_time_ms};
 
 const MAX_CONCURRENT_ATTEMPTS: usize = FAN_OUT + 1;
@@ -33,6 +35,9 @@ const MIN_RETRY_DELAY: Duration = Duration::from_millis(50);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(10);
 /// Bound on the delay before calling a suspended validator when no other is left.
 const MAX_BACKOFF: Duration = Duration::from_secs(1);
+/// Once a quorum has pruned an answer, the silent rest count as down after this long without an answer. The
+/// own validator keeps its member's pruned history, so it gets the whole timeout.
+const PRUNED_SILENCE_TIMEOUT: Duration = Duration::from_secs(8);
 
 pub(crate) type LastError = Arc<Mutex<Option<(ValidatorIndex, CallError)>>>;
 
@@ -72,6 +77,7 @@ struct Attempts<F>(Vec<(ValidatorIndex, Pin<Box<F>>, Download)>);
 #[derive(Clone, Copy)]
 enum Timer {
     Deadline,
+    Pruned,
     /// The start of the next attempt, or of watching a validator for silence.
     Wake,
     Comparison,
@@ -83,7 +89,7 @@ impl Schedule<'_> {
         Self {
             timeout,
             elapsed: Duration::ZERO,
-            max_download_time: MAX_DOWNLOAD_TIME,
+            max_download_time: compute_download_time(MAX_SMALL_BODY_BYTES),
             needs_source: false,
             first_validator: None,
             first_hedge_delay: hedge_delay,
@@ -95,6 +101,11 @@ impl Schedule<'_> {
             is_probe: false,
             omission_detector: None,
         }
+    }
+
+    /// For a call whose response may have up to `max_bytes`.
+    pub(crate) fn with_response_limit(self, max_bytes: usize) -> Self {
+        Self { max_download_time: compute_download_time(max_bytes).min(MAX_DOWNLOAD_TIME), ..self }
     }
 }
 
@@ -149,7 +160,7 @@ impl Client {
         // The attempts that follow the next one without a delay.
         let mut immediate_count = 0;
         let mut omission = None;
-        let mut failures = Failures::default();
+        let (mut failures, mut pruned_at) = (Failures::default(), None);
         let mut queued_entry = schedule.backlog_entry.filter(|entry| entry.is_queued());
         // Later requests may yet overtake this one, which shows by the time of its first hedge.
         let mut head_entry = schedule.backlog_entry.filter(|_| queued_entry.is_none());
@@ -259,6 +270,7 @@ impl Client {
             let watch_at = watch_at.filter(|&instant| Instant::now() < instant);
             let timers = [
                 (Some(deadline), Timer::Deadline),
+                (pruned_at, Timer::Pruned),
                 (Some(launch_at), Timer::Wake),
                 (watch_at, Timer::Wake),
                 (Some(compare_at), Timer::Comparison),
@@ -280,9 +292,13 @@ impl Client {
                         return Err(ClientError::Validator(validator, problem.into()));
                     }
                     Err(error) => {
-                        failures.insert_error(validator, error);
-                        if failures.count_validators() == route.list_validators().len() {
-                            failures.check_not_pruned_by_quorum(self)?;
+                        let is_first_failure = failures.insert_error(validator, error);
+                        if let Err(pruned) = failures.check_not_pruned_by_quorum(self) {
+                            if failures.count_validators() == route.list_validators().len() {
+                                return Err(pruned);
+                            } else if is_first_failure && failures.has_own_validator(self) {
+                                pruned_at = Some(Instant::now() + PRUNED_SILENCE_TIMEOUT);
+                            }
                         }
                         failed.insert(validator);
                         watched.take_if(|(other, _)| *other == validator);
@@ -321,11 +337,16 @@ impl Client {
                         let last_error = last_error.lock().clone();
                         return Err(ClientError::Timeout { timeout: schedule.timeout, last_error });
                     }
+                    Timer::Pruned => {
+                        failures.check_not_pruned_by_quorum(self)?;
+                        pruned_at = None;
+                    }
                     Timer::Wake => {}
                     Timer::Comparison => {
                         compare_at = Instant::now() + COMPARISON_INTERVAL;
                         if compare_downloads(attempts.0.iter_mut().map(|attempt| &mut attempt.2)) {
                             download_time += COMPARISON_INTERVAL;
+                            pruned_at = pruned_at.map(|instant| instant + COMPARISON_INTERVAL);
                             if download_time <= schedule.max_download_time {
                                 deadline += COMPARISON_INTERVAL;
                             }

@@ -12,18 +12,23 @@ use crate::{CallError, Client, ClientError};
 pub(crate) struct Failures(BTreeMap<ValidatorIndex, Option<Problem>>);
 
 impl Failures {
-    pub(crate) fn insert_error(&mut self, validator: ValidatorIndex, error: CallError) {
+    /// Returns whether it is the first error of `validator`.
+    pub(crate) fn insert_error(&mut self, validator: ValidatorIndex, error: CallError) -> bool {
         let refusal = match error {
             CallError::Refused(problem) if problem.code == ErrorCode::HistoryPruned => {
                 Some(problem)
             }
             _ => None,
         };
-        self.0.insert(validator, refusal);
+        self.0.insert(validator, refusal).is_none()
     }
 
     pub(crate) fn count_validators(&self) -> usize {
         self.0.len()
+    }
+
+    pub(crate) fn has_own_validator(&self, client: &Client) -> bool {
+        self.0.keys().any(|&validator| client.route.is_own(validator))
     }
 
     /// Fails if a correct validator has pruned the answer, or the one that `client` is pinned to.

@@ -197,8 +197,10 @@ impl Client {
             });
             async { task.await.map_err(|error| ProofError::Malformed(error.to_string()))? }
         };
-        let (request, schedule) =
-            ((paths::GRANT_PROOF, Some(body)), Schedule::new(timeout, MIN_HEDGE_DELAY));
+        let (request, schedule) = (
+            (paths::GRANT_PROOF, Some(body)),
+            Schedule::new(timeout, MIN_HEDGE_DELAY).with_response_limit(MAX_PROVED_GRANTS_BYTES),
+        );
         self.read_certified(request, min_height, |_| MAX_PROVED_GRANTS_BYTES, schedule, verify)
             .await
     }

@@ -120,7 +120,9 @@ impl LaneReader {
             }
         };
         let last_error = LastError::default();
-        let create_schedule = |hedge_delay| Schedule::new(self.timeout, hedge_delay);
+        let create_schedule = |hedge_delay| {
+            Schedule::new(self.timeout, hedge_delay).with_response_limit(MAX_LANE_PAGE_BYTES)
+        };
         let schedule = create_schedule(wait + MIN_HEDGE_DELAY);
         let verified =
             self.client.call_with_failover(schedule, &last_error, create_call(query)).await?;

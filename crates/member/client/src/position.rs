@@ -22,7 +22,8 @@ impl Client {
         let call = move |client: Client, validator| async move {
             client.fetch_call_receipt(validator, member, position).await.map(Some)
         };
-        let schedule = Schedule::new(timeout, MIN_HEDGE_DELAY);
+        let schedule =
+            Schedule::new(timeout, MIN_HEDGE_DELAY).with_response_limit(ProofFile::MAX_CLAIM_BYTES);
         self.call_with_failover(schedule, &LastError::default(), call).await
     }
 
@@ -68,7 +69,8 @@ impl Client {
             }
             Ok(Some((file, indices)))
         };
-        let schedule = Schedule::new(timeout, MIN_HEDGE_DELAY);
+        let schedule =
+            Schedule::new(timeout, MIN_HEDGE_DELAY).with_response_limit(ProofFile::MAX_CLAIM_BYTES);
         self.call_with_failover(schedule, &LastError::default(), call).await
     }
 

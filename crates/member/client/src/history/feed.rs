@@ -280,8 +280,10 @@ impl HistoryReader {
         let call = move |client: Client, validator| async move {
             client.fetch_transfer_page(validator, member, query).await.map(Some)
         };
-        let (schedule, last_error) =
-            (Schedule::new(self.timeout, MIN_HEDGE_DELAY), LastError::default());
+        let (schedule, last_error) = (
+            Schedule::new(self.timeout, MIN_HEDGE_DELAY).with_response_limit(MAX_LANE_PAGE_BYTES),
+            LastError::default(),
+        );
         if let Some(page) = self.client.call_with_failover(schedule, &last_error, call).await? {
             return Ok(Some(page));
         }

@@ -340,7 +340,6 @@ async fn pruned_lane_is_read_from_the_own_validator_while_another_is_silent() {
 }
 
 #[tokio::test]
-#[ignore = "known failure: the silent validator may alone keep the lane, so the read waits for it"]
 async fn pruned_lane_is_reported_before_the_timeout_while_a_validator_is_silent() {
     let client = start_pruned_ledger(Behaviour::Paused).await;
     let result = tokio::time::timeout(Duration::from_secs(10), read_lane(&client)).await;
