@@ -17,4 +17,4 @@ in three alternate runs on an idle 32-core AMD EPYC, p99 was 209 to 218 ms again
 at most its share of entries. A client whose validator has two unread exports therefore waits for one, or for its hedge of up to 15 s. [That delay](gate6-slow-exports-still-stall-runs.md) is as long as before.
 
 **Test.** `waiting_calls_of_one_member_leave_permits_for_another`, `third_of_400_callers_leaves_a_permit_for_another`, `authenticated_connections_of_one_address_leave_room_for_another`,
-and `two_callers_leave_an_account_export_for_another`.
+and `two_unread_exports_do_not_delay_a_third`.

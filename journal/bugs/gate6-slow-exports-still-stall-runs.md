@@ -4,8 +4,11 @@
 
 **Cause.** An export holds its permit for 45 s, and the client asks a second validator only after 15 s. The gateway predicts one run at a time. Each caller's share is half of `max_account_exports`, so a higher limit helps only against members with few exports each.
 
-**Open.** No fix was built. The permits bound the memory of exports, so a third can start only if one is aborted or the bound is raised. An earlier abort would fail readers on slow links, and a higher bound only takes one more member.
-A refusal alone would not help, since the client repeats an `overloaded` call on the same validator. A shorter hedge would repeat ordinary large exports.
-A first attempt that does not queue, and moves on if refused, needs a new parameter in the API.
+**Fix.** If another caller waits, an export that has taken 0.5 s moves to an unnamed file in `data_dir`, and frees its memory and permit. Its caller gets no further export meanwhile.
+There are at most 16 files, and only while the disk has space for 17. Writing every export to disk was rejected earlier for its write rate. Here only contention causes a write, and nothing is synced.
 
-**Test:** the known failure `two_unread_exports_do_not_delay_a_third`. `two_callers_leave_an_account_export_for_another` shows only that the third caller gets its turn.
+Sharing one table among exports was rejected by reading: past heights differ at will, and under the main load a table drifts by an estimated third within an export's 45 s. An earlier abort would fail readers on slow links.
+
+**Limit.** Eighteen members that read slowly, or two on a nearly full disk, still make others queue as before.
+
+**Tests:** `two_unread_exports_do_not_delay_a_third`, `slow_body_moves_to_a_file_for_a_waiting_call_and_stays_complete`.

@@ -20,6 +20,7 @@ mod limits;
 mod receipts;
 mod requests;
 mod response;
+mod spool;
 mod timeline;
 
 use std::sync::Arc;
@@ -93,7 +94,7 @@ impl ReadApi {
         let core_count = std::thread::available_parallelism().map_or(1, usize::from);
         let thread_count = core_count.clamp(MIN_BULK_THREADS, MAX_BULK_THREADS);
         let bulk_pool = BulkPool::start(&handles.supervisor, thread_count)?;
-        let limits = Limits::new(limits, &handles.blocking_pool);
+        let limits = Limits::new(limits, &handles);
         Ok(Self { handles: Arc::new(handles), limits, bulk_pool })
     }
 

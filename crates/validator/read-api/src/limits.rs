@@ -2,19 +2,21 @@
 
 use std::num::NonZeroU32;
 use std::ops::Deref;
+use std::sync::Arc;
 use std::time::Duration;
 
 use silverbrook_api::{ErrorCode, ReadQuery, convert_wait};
 use silverbrook_fair_semaphore::{FairPermit, FairSemaphore};
 use silverbrook_http_server::{CallPermit, CallPermits, CallerId};
 use silverbrook_read_store::CertifiedState;
-use silverbrook_runtime::blocking_pool::BlockingPool;
 use silverbrook_types::Height;
 use tokio::sync::{oneshot, watch};
 use tokio::time::Instant;
 
 use crate::access::Caller;
+use crate::export::ExportPermit;
 use crate::response::ApiError;
+use crate::spool::Spool;
 use crate::{Handles, ReadApi};
 
 /// A read of a height that is already saved waits at least this long for the read store.
@@ -38,6 +40,7 @@ pub(crate) struct Limits {
     /// Apart from `history_reads`, so that bulk reads cannot have a look-up refused.
     pub bulk_reads: Capacity,
     pub account_exports: FairSemaphore<CallerId>,
+    export_spool: Arc<Spool>,
     lane_turns: FairSemaphore<CallerId>,
     /// One permit for each blocking thread of a validator, whose own queue would be first come, first served.
     blocking_turns: FairSemaphore<CallerId>,
@@ -72,13 +75,15 @@ impl Default for ReadLimits {
 }
 
 impl Limits {
-    pub fn new(config: ReadLimits, pool: &BlockingPool) -> Self {
-        let thread_count = 2 * pool.get_runtime().metrics().num_workers() + 2;
+    pub fn new(config: ReadLimits, handles: &Handles) -> Self {
+        let storage = handles.storage.clone();
+        let thread_count = 2 * handles.blocking_pool.get_runtime().metrics().num_workers() + 2;
         Self {
             waiting_reads: Capacity::new("max_waiting_reads", config.max_waiting_reads.get()),
             history_reads: Capacity::new("max_history_reads", config.max_history_reads.get()),
             bulk_reads: Capacity::new("max_history_reads", config.max_history_reads.get()),
             account_exports: FairSemaphore::new(config.max_account_exports.get() as usize),
+            export_spool: Spool::new(move |free_bytes| storage.create_spool_file(free_bytes)),
             lane_turns: FairSemaphore::new(MAX_LANE_READS.min(thread_count / 2)),
             blocking_turns: FairSemaphore::new(thread_count),
         }
@@ -147,20 +152,22 @@ impl ReadApi {
     }
 
     /// Waits for the caller's turn. `max_account_exports` is too small for a [`Capacity`]'s reserve.
-    pub async fn acquire_export_permit(&self) -> Result<FairPermit, ApiError> {
+    pub async fn acquire_export_permit(&self) -> Result<ExportPermit, ApiError> {
         let (exports, caller) = (&self.limits.account_exports, get_caller_id());
-        if caller.is_some_and(|caller| exports.is_share_in_use(&caller)) {
+        let spool = &self.limits.export_spool;
+        if caller.is_some_and(|it| exports.is_share_in_use(&it) || spool.has_caller(it)) {
             let detail = "this caller's share of max_account_exports is in use";
             return Err(ApiError::new_retryable(ErrorCode::Overloaded, detail));
         }
         let _waiting_permit = self.limits.waiting_reads.try_acquire()?;
         let wait = tokio::time::timeout(EXPORT_QUEUE_TIMEOUT, wait_for_turn(exports, caller));
         let outcome = self.handles.supervisor.run_until_stop(wait).await;
-        outcome.ok_or_else(ApiError::new_not_ready)?.map_err(|_| {
+        let memory = outcome.ok_or_else(ApiError::new_not_ready)?.map_err(|_| {
             let detail =
                 format!("all of max_account_exports were in use for {EXPORT_QUEUE_TIMEOUT:?}");
             ApiError::new_retryable(ErrorCode::Overloaded, detail)
-        })
+        })?;
+        Ok(ExportPermit { memory, caller, spool: Arc::downgrade(spool) })
     }
 
     /// Runs `read`, whose cost grows with the history, below proving. It gets a function that tells

@@ -71,6 +71,14 @@ impl Storage {
         Ok(())
     }
 
+    /// An unnamed file in the data directory, unless less than `min_free_bytes` are free there.
+    pub fn create_spool_file(&self, min_free_bytes: u64) -> std::io::Result<std::fs::File> {
+        match fs4::available_space(&self.store.root.path)? < min_free_bytes {
+            true => Err(std::io::ErrorKind::StorageFull.into()),
+            false => tempfile::tempfile_in(&self.store.root.path),
+        }
+    }
+
     /// The intact table with the lowest of `heights`.
     pub(crate) fn read_first_table(&self, heights: Range<Height>) -> Result<Option<Snapshot>> {
         let tables = self.get_tables();

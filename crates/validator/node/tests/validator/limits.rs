@@ -160,13 +160,6 @@ fn grant_query_with_too_many_keys_is_refused_before_it_waits() {
 }
 
 #[test]
-fn two_callers_leave_an_account_export_for_another() {
-    count_complete_exports();
-}
-
-// Known failure: the third caller gets no response until an unread export is aborted.
-#[test]
-#[should_panic(expected = "the third export waited for another's deadline")]
 fn two_unread_exports_do_not_delay_a_third() {
     assert_eq!(count_complete_exports(), 3, "the third export waited for another's deadline");
 }
