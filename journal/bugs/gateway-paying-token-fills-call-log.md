@@ -9,6 +9,6 @@ A fixed rate would refuse busy callers on an empty disk. A gateway with one payi
 
 A start within those 256 MiB counts the lines at the end of the file again.
 
-**Limit.** A disk quota that `fstatvfs` does not show is not shared.
+`fstatvfs` shows no user or group quota, so the free space is also bounded by `quotactl_fd`, which needs Linux 5.14, and by `RLIMIT_FSIZE`. Probing with `fallocate` was rejected, because it would take the last space from the gateway's databases.
 
-**Test:** `paying_token_leaves_space_in_the_call_log_for_another`, with a simulated disk size.
+**Tests:** `paying_token_leaves_space_in_the_call_log_for_another`, with a simulated disk size, and `token_that_fills_the_quota_of_the_call_log_leaves_space_for_another`. That one has a real `RLIMIT_FSIZE`, but a mock of the quota call: the development kernel has no quota format.

@@ -5,13 +5,20 @@ use std::fs::{File, Metadata};
 use std::io::{self, Seek, Write};
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::mpsc::{Receiver, Sender, channel};
+use std::time::Duration;
 
 /// Lines share a `write` up to this size, which is atomic for a pipe too.
 const MAX_WRITE_BYTES: usize = 4096;
+/// Between two syncs. No call waits for one, so a power loss can drop the lines of this period and of a running sync.
+const SYNC_INTERVAL: Duration = Duration::from_millis(50);
 
 pub struct LogFile {
     path: PathBuf,
-    file: File,
+    file: Arc<File>,
+    /// To the thread that syncs each file or directory that has changed.
+    changed_files: Sender<Arc<File>>,
     /// The device and inode of `file`.
     file_id: (u64, u64),
     /// The groups of lines that are not yet written, oldest first.
@@ -22,11 +29,16 @@ pub struct LogFile {
 
 impl LogFile {
     pub fn open(path: PathBuf) -> io::Result<Self> {
-        let file = open_file(&path)?;
+        let (file, (changed_files, receiver)) = (Arc::new(open_file(&path)?), channel());
+        let thread = std::thread::Builder::new().name("call_log_sync".into());
+        thread.spawn(move || sync_files(&receiver))?;
         // A power loss may have cut the last line.
         let is_cut = read_last_byte(&path).is_some_and(|byte| byte != b'\n');
         let backlog = is_cut.then(|| vec![b'\n']).into_iter().collect();
-        Ok(Self { path, file_id: get_file_id(&file.metadata()?), file, backlog, is_rotated: false })
+        let file_id = get_file_id(&file.metadata()?);
+        let log = Self { path, file_id, file, changed_files, backlog, is_rotated: false };
+        log.sync_directory();
+        Ok(log)
     }
 
     pub fn get_file(&self) -> &File {
@@ -46,6 +58,7 @@ impl LogFile {
         self.follow_rotation()?;
         while let Some(lines) = self.backlog.front_mut() {
             write_line(&self.file, lines)?;
+            _ = self.changed_files.send(self.file.clone());
             if !self.follow_rotation()? {
                 self.backlog.pop_front();
             }
@@ -56,8 +69,16 @@ impl LogFile {
     /// Opens the path again, as a stale descriptor needs after an error.
     pub fn reopen_file(&mut self) -> io::Result<()> {
         let file = open_file(&self.path)?;
-        (self.file_id, self.file) = (get_file_id(&file.metadata()?), file);
+        (self.file_id, self.file) = (get_file_id(&file.metadata()?), file.into());
+        self.sync_directory();
         Ok(())
+    }
+
+    /// So that a file that was just created outlasts a power loss. The gateway may lack the right to read it.
+    fn sync_directory(&self) {
+        if let Ok(directory) = File::open(self.path.with_file_name(".")) {
+            _ = self.changed_files.send(directory.into());
+        }
     }
 
     /// Returns whether it has opened another file. Until that is possible, lines go to the renamed one.
@@ -77,6 +98,20 @@ impl LogFile {
             }
         }
         Ok(self.file_id != old_id)
+    }
+}
+
+/// Returns once the [`LogFile`] is dropped.
+fn sync_files(changed_files: &Receiver<Arc<File>>) {
+    while let Ok(first) = changed_files.recv() {
+        let mut files = Vec::from_iter([first].into_iter().chain(changed_files.try_iter()));
+        files.dedup_by(|file, other| Arc::ptr_eq(file, other));
+        // A pipe or a device cannot be synced.
+        let errors = files.into_iter().filter_map(|file| file.sync_data().err());
+        for error in errors.filter(|error| error.kind() != io::ErrorKind::InvalidInput) {
+            tracing::warn!("cannot sync the call log, so a power loss may drop lines: {error}");
+        }
+        std::thread::sleep(SYNC_INTERVAL);
     }
 }
 

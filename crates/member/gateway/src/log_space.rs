@@ -2,10 +2,17 @@
 
 use std::collections::{BTreeSet, HashMap};
 use std::fs::File;
+use std::os::fd::AsRawFd;
 use std::os::unix::fs::MetadataExt;
+
+use rustix::process::{Resource, getrlimit};
 
 /// With this much free space, no token has a limit.
 const RESERVE_BYTES: u64 = 256 << 20;
+/// From `linux/quota.h`.
+const USER_QUOTA: libc::c_int = 0;
+const GROUP_QUOTA: libc::c_int = 1;
+const QUOTA_BLOCK_BYTES: u64 = 1024;
 
 #[derive(Default)]
 pub struct LogSpace {
@@ -19,6 +26,7 @@ pub struct LogSpace {
 pub struct DiskUsage {
     pub inode: u64,
     pub file_bytes: u64,
+    /// By how much the file can grow, within its disk, its owner's quotas and `RLIMIT_FSIZE`.
     pub free_bytes: u64,
 }
 
@@ -30,7 +38,13 @@ impl DiskUsage {
             rustix::fs::fstatvfs(file).ok().filter(|statistics| statistics.f_blocks > 0)?;
         let is_root = rustix::process::geteuid().is_root();
         let block_count = if is_root { statistics.f_bfree } else { statistics.f_bavail };
-        let free_bytes = block_count.saturating_mul(statistics.f_frsize);
+        let limits = [
+            getrlimit(Resource::Fsize).current.map(|limit| limit.saturating_sub(metadata.len())),
+            read_free_quota(file, USER_QUOTA, metadata.uid()),
+            read_free_quota(file, GROUP_QUOTA, metadata.gid()),
+        ];
+        let disk_bytes = block_count.saturating_mul(statistics.f_frsize);
+        let free_bytes = limits.into_iter().flatten().fold(disk_bytes, u64::min);
         Some(Self { inode: metadata.ino(), file_bytes: metadata.len(), free_bytes })
     }
 
@@ -38,6 +52,22 @@ impl DiskUsage {
     pub fn count_reserve_bytes(self) -> u64 {
         RESERVE_BYTES.saturating_sub(self.free_bytes).min(self.file_bytes)
     }
+}
+
+/// The bytes up to the lowest limit that `owner` has not exceeded. `None` without a quota, or before Linux 5.14.
+fn read_free_quota(file: &File, kind: libc::c_int, owner: u32) -> Option<u64> {
+    let (command, mut quota) = (libc::QCMD(libc::Q_GETQUOTA, kind), [0u64; 9]);
+    const { assert!(size_of::<libc::dqblk>() <= size_of::<[u64; 9]>()) };
+    #[expect(unsafe_code, reason = "the call writes one `dqblk`, for which `quota` has the size")]
+    let result = unsafe {
+        libc::syscall(libc::SYS_quotactl_fd, file.as_raw_fd(), command, owner, quota.as_mut_ptr())
+    };
+    let [hard_blocks, soft_blocks, used_bytes, ..] = quota;
+    let get_free_bytes = |blocks: u64| match blocks {
+        0 => None,
+        _ => blocks.saturating_mul(QUOTA_BLOCK_BYTES).checked_sub(used_bytes),
+    };
+    get_free_bytes(soft_blocks).or(get_free_bytes(hard_blocks)).filter(|_| result == 0)
 }
 
 impl LogSpace {

@@ -1,6 +1,8 @@
 //! What holds on every documented route: a token's share, and its revocation during a call. Without a running
 //! validator, each read waits.
 
+use std::os::unix::fs::MetadataExt;
+
 use futures_util::future::join_all;
 use reqwest::{Client, Method, RequestBuilder};
 use serde_json::{Value, json};
@@ -12,7 +14,7 @@ use super::{
     COMMAND, CREATE, Caller, RUNTIME, connect_caller, create_body, send_call, send_once,
     start_gateway,
 };
-use crate::harness::{BINARY, wait_until};
+use crate::harness::{BINARY, Process, Workspace, wait_until};
 
 const DRY_RUN: &str = "/v1/transfers/dry-run";
 
@@ -132,26 +134,81 @@ fn blocked_call_log_stops_only_submissions() {
     assert_eq!(process.wait_for_exit(), Some(0));
 }
 
-/// A limit on the file's size stands for a quota, since `fstatvfs` shows neither.
+/// Starts a gateway with two paying tokens, through the shell code `prefix`. Its call log has `log_bytes`.
+fn start_with_call_log(
+    workspace: &Workspace,
+    prefix: &str,
+    log_bytes: u64,
+) -> (Process, [Caller; 2]) {
+    let tokens = ["busy", "other"].map(|name| add_token(workspace, name));
+    let log = std::fs::File::create(workspace.get_path("tokens.toml.log")).unwrap();
+    log.set_len(log_bytes).unwrap();
+    let script = format!("{prefix} exec {} {COMMAND} {CREATE} --tokens tokens.toml", *BINARY);
+    let process = workspace.start_process(["bash", "-c", &script].into_iter());
+    let owner = connect_caller(workspace, &process);
+    (process, tokens.map(|token| Caller { token, ..owner.clone() }))
+}
+
+fn is_refused_by_call_log(caller: &Caller) -> bool {
+    let response = caller.post_once("/v1/transfers?wait_ms=0", "key", create_body(0, 1, 1));
+    response["detail"].as_str().unwrap().contains("call log")
+}
+
+/// A real quota needs root, so the second case replaces the kernel's answer.
 #[test]
-#[ignore = "known failure: one token fills a call log that has a quota, which stops the others"]
 fn token_that_fills_the_quota_of_the_call_log_leaves_space_for_another() {
     const LIMIT_KIB: u64 = 1 << 20;
+    const SHIM_SOURCE: &str = r#"
+        #define _GNU_SOURCE
+        #include <dlfcn.h>
+        #include <linux/quota.h>
+        #include <sys/stat.h>
+        #include <sys/syscall.h>
+        long syscall(long number, long fd, long command, long id, struct if_dqblk *quota, long a, long b) {
+            struct stat status;
+            if (number == SYS_quotactl_fd && (unsigned)command == QCMD((unsigned)Q_GETQUOTA, USRQUOTA)) {
+                if (fstat(fd, &status) != 0 || status.st_uid != (unsigned)id) return -1;
+                *quota = (struct if_dqblk){ .dqb_bhardlimit = 1 << 20, .dqb_curspace = status.st_size };
+                return 0;
+            }
+            return ((__typeof__(syscall) *)dlsym(RTLD_NEXT, "syscall"))(number, fd, command, id, quota, a, b);
+        }"#;
+    for prefix in [format!("trap '' XFSZ; ulimit -f {LIMIT_KIB};"), "LD_PRELOAD=./quota.so".into()]
+    {
+        let workspace = create_workspace();
+        workspace.compile_preload_library("quota", SHIM_SOURCE);
+        let (_process, [busy, other]) =
+            start_with_call_log(&workspace, &prefix, (LIMIT_KIB - 64) << 10);
+        wait_until("the busy token is refused", || is_refused_by_call_log(&busy));
+        assert!(!is_refused_by_call_log(&other), "the call log refuses the other token: {prefix}");
+    }
+}
+
+#[test]
+fn lines_of_the_call_log_are_synced_also_after_a_rotation() {
+    const SHIM_SOURCE: &str = r#"
+        #include <stdio.h>
+        #include <sys/stat.h>
+        #include <sys/syscall.h>
+        #include <unistd.h>
+        int fdatasync(int fd) {
+            struct stat status;
+            char name[64];
+            fstat(fd, &status);
+            sprintf(name, "synced-%lu-%ld", status.st_ino, status.st_size);
+            fclose(fopen(name, "w"));
+            return syscall(SYS_fdatasync, fd);
+        }"#;
     let workspace = create_workspace();
-    let tokens = ["busy", "other"].map(|name| add_token(&workspace, name));
-    let log = std::fs::File::create(workspace.get_path("tokens.toml.log")).unwrap();
-    log.set_len((LIMIT_KIB - 64) << 10).unwrap();
-    let script = format!(
-        "trap '' XFSZ; ulimit -f {LIMIT_KIB}; exec {} {COMMAND} {CREATE} --tokens tokens.toml",
-        *BINARY
-    );
-    let process = workspace.start_process(["bash", "-c", &script].into_iter());
-    let owner = connect_caller(&workspace, &process);
-    let [busy, other] = tokens.map(|token| Caller { token, ..owner.clone() });
-    let is_refused = |caller: &Caller| {
-        let response = caller.post_once("/v1/transfers?wait_ms=0", "key", create_body(0, 1, 1));
-        response["detail"].as_str().unwrap().contains("call log")
-    };
-    wait_until("the busy token is refused", || is_refused(&busy));
-    assert!(!is_refused(&other), "the call log refuses the other token");
+    workspace.compile_preload_library("sync", SHIM_SOURCE);
+    let (_process, [caller, _]) = start_with_call_log(&workspace, "LD_PRELOAD=./sync.so", 0);
+    let path = workspace.get_path("tokens.toml.log");
+    for rotated in ["first.log", "second.log"] {
+        assert!(!is_refused_by_call_log(&caller));
+        wait_until("the whole log is synced", || {
+            let metadata = path.metadata().unwrap();
+            workspace.get_path(&format!("synced-{}-{}", metadata.ino(), metadata.len())).exists()
+        });
+        std::fs::rename(&path, workspace.get_path(rotated)).unwrap();
+    }
 }
