@@ -212,6 +212,13 @@ impl InclusionArguments {
                 .with_context(|| format!("the archives lack height {height}; also give --url"))?;
             Ok(decode_path(&fetch_path(endpoint, height, height)?)?.extract_entry())
         };
-        Ok(Some(encode_path(&InclusionProof::create(height, audited_height, read_entry)?)))
+        match (InclusionProof::create(height, audited_height, read_entry), endpoint) {
+            (Ok(proof), _) => Ok(Some(encode_path(&proof))),
+            // Without a key, a validator gives no entry above the archives, but the whole path of a file.
+            (Err(error), Some(endpoint)) => {
+                fetch_path(endpoint, height, audited_height).map(Some).map_err(|_| error)
+            }
+            (Err(error), None) => Err(error),
+        }
     }
 }
