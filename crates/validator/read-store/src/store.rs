@@ -269,6 +269,17 @@ impl CertifiedState {
         Self { state, grants, certificate, snapshot_header, operations_since_snapshot }
     }
 
+    /// Counts the interval to the next snapshot from the newest stored one. Only the first pass of a state
+    /// sync writes one.
+    fn adopt_stored_snapshot(mut self, storage: &Storage) -> Result<Self, NodeError> {
+        let newest = storage.list_snapshots()?.into_iter().rfind(|&found| found <= self.height());
+        // Without that certificate, `Storage::needs_snapshot` requests a snapshot.
+        if let Some(Ok(certificate)) = newest.map(|height| storage.read_certificate(height)) {
+            self.snapshot_header = certificate.statement;
+        }
+        Ok(self)
+    }
+
     /// Applies consecutive `batches`, and hashes the tree once.
     fn apply_batches(
         mut self,
@@ -428,6 +439,7 @@ fn catch_up(handles: &Handles, height: Height) -> Result<(), NodeError> {
     {
         None => {
             let copy_current = || read_store.read().map(|current| current.clone());
+            let synced = synced.map(|synced| synced.adopt_stored_snapshot(storage)).transpose()?;
             let Some(base) = synced.or_else(copy_current) else { return Ok(()) };
             base.replay_history(storage, target)?
         }

@@ -5,6 +5,7 @@ mod backfill;
 mod fuzz;
 mod grants;
 mod proofs;
+mod read_store;
 
 use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
