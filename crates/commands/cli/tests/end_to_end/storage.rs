@@ -6,6 +6,7 @@ mod disasters;
 mod last_copies;
 mod lost_heights;
 pub mod pruning;
+mod random_faults;
 mod repeated_restarts;
 mod resumed_replay;
 
