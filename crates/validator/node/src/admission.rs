@@ -10,7 +10,7 @@ use std::time::Duration;
 use crossbeam_channel::Receiver;
 use parking_lot::RwLock;
 use silverbrook_replica::SubmitError;
-use silverbrook_storage::{RequestLookup, Storage, StorageError};
+use silverbrook_storage::{Backlog, RequestLookup, Storage, StorageError};
 use silverbrook_types::limits::{MAX_CLOCK_DRIFT_MS, MAX_EXPIRY_MS};
 use silverbrook_types::{
     AbsenceStatement, Height, Request, RequestError, RequestKey, SignedRequest,
@@ -131,8 +131,9 @@ pub(crate) fn run_admission(handles: &Handles, queue: &Receiver<(SignedRequest, 
 /// Looks for exactly this request in the batches that may hold it.
 pub(crate) fn look_up_request(handles: &Handles, summary: RequestSummary) -> Admission {
     let RequestSummary { key, digest, expiry_ms } = summary;
+    let since_ms = expiry_ms.saturating_sub(MAX_EXPIRY_MS);
     let is_same = |request: &Request| summary.is_for(request, handles);
-    match handles.storage.find_request(key, expiry_ms.saturating_sub(MAX_EXPIRY_MS), is_same) {
+    match handles.storage.find_request_with(key, since_ms, is_same, Backlog::Refuse) {
         Ok(RequestLookup::Found { batch, request_index }) => {
             Admission::Saved { batch, request_index }
         }
@@ -191,7 +192,7 @@ pub(crate) fn look_up_new_request(handles: &Handles, summary: RequestSummary) ->
         return look_up_request(handles, summary);
     }
     let since_ms = compute_search_start_ms(&handles.identity.epochs, now_ms);
-    match handles.storage.find_request(summary.key, since_ms, |_| true) {
+    match handles.storage.find_request_with(summary.key, since_ms, |_| true, Backlog::Refuse) {
         Ok(RequestLookup::Absent { .. }) => Admission::Undecided,
         Ok(RequestLookup::Found { batch, request_index })
             if summary.is_for(&batch.batch.requests[request_index].request, handles) =>

@@ -3,10 +3,11 @@
 use std::ops::ControlFlow;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use crossbeam_channel::{Receiver, never, select_biased};
 use silverbrook_runtime::NodeError;
+use silverbrook_runtime::clock::get_unix_ms;
 use silverbrook_runtime::metrics::Metrics;
 use silverbrook_runtime::supervisor::{Priority, Supervisor};
 use silverbrook_storage::{
@@ -19,6 +20,7 @@ use crate::archive_worker::ArchiveWorker;
 use crate::{ReadStore, StorageConfig};
 
 const SNAPSHOT_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+const CLOCK_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 const TABLE_INTERVAL: Duration = Duration::from_secs(60);
 const METADATA_INTERVAL: Duration = Duration::from_secs(20);
 /// An archive counts for at most this long after it was read.
@@ -63,6 +65,10 @@ pub fn start_maintenance(handles: &Arc<Handles>) -> Result<(), NodeError> {
             Ok(())
         },
     )?;
+    let shared = handles.clone();
+    spawn_periodic_task(handles, "clock_check", (CLOCK_CHECK_INTERVAL, never()), move |_| {
+        observe_clocks(&shared.storage)
+    })?;
     let shared = handles.clone();
     spawn_periodic_task(handles, "storage_scan", (SCAN_INTERVAL, never()), move |supervisor| {
         scan_storage(&shared.storage, supervisor)
@@ -202,6 +208,13 @@ fn archive_history(
         let copies = if is_mirror { Copies::Mirrored(&archives) } else { Copies::Local(&archives) };
         prune_history(&data_dir, &chain, copies, policy, progress)
     });
+    // A mirror has had every height, so its directory cannot have started after a prune.
+    let exported = exported.and_then(|exported| match exported.first_absent_height {
+        Some(height) if is_mirror => {
+            Err(StorageError::Unarchived { height, path: archive_directory.to_owned() })
+        }
+        _ => Ok(exported),
+    });
     let (new_archives, pruned) = match (checked, exported, pruned) {
         (Ok(()), Ok(exported), Ok(pruned)) => (exported.archives.len(), pruned),
         (checked, exported, pruned) => {
@@ -220,7 +233,13 @@ fn is_history_gap(error: &StorageError) -> bool {
     matches!(error, StorageError::Missing { .. } | StorageError::DamagedTail { .. })
 }
 
+fn observe_clocks(storage: &Storage) -> Result<(), StorageError> {
+    storage.observe_clocks(|| (Instant::now(), get_unix_ms()))
+}
+
 fn adjust_policy(handles: &Handles, mut policy: PrunePolicy) -> Result<PrunePolicy, StorageError> {
+    // `policy.now_ms` may follow a step that the periodic task has yet to store.
+    observe_clocks(&handles.storage)?;
     // Ages count back from the newest batch, so an idle ledger needs an empty one for the next run.
     let newest = handles.storage.read_certificate(handles.storage.get_finalized_height());
     if policy.max_age_days.is_some()

@@ -34,7 +34,7 @@ impl Storage {
     /// Recomputes [`Self::get_prunable_gap_height`] from the archivists' latest answer.
     pub fn update_prunable_gap_height(&self, attested_height: Height, policy: PrunePolicy) {
         let max_timestamp_ms =
-            policy.get_max_timestamp_ms(&self.store.history, policy.min_age_days);
+            policy.get_max_timestamp_ms(&self.store.history, policy.min_age_days).unwrap_or(0);
         let is_old = |height| {
             let certificate = self.read_certificate(height);
             certificate.is_ok_and(|it| it.statement.timestamp_ms <= max_timestamp_ms)

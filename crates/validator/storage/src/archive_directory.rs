@@ -59,18 +59,18 @@ pub(crate) fn check_not_absent(root: &Directory, directory: &Directory) -> Resul
 /// ones below `end`. A height that is pruned before its export thus counts as lost. Returns the manifest.
 ///
 /// An operator accepts a gap by deleting the manifest. At the first use, one that is absent may also precede
-/// format 5, so the heights between the present ones count as lost.
+/// format 5, so the absent heights from `first_use_start` on count as lost.
 pub(crate) fn update_manifest(
     directory: &Directory,
     archived: &RangeSet<u64>,
     end: u64,
-    is_first_use: bool,
+    first_use_start: Option<u64>,
 ) -> Result<RangeSet<u64>> {
     let stored: Option<Vec<Range<u64>>> = tolerate_loss(read_value(directory, MANIFEST_NAME))?;
     let ranges = stored.iter().flatten().filter(|range| !range.is_empty());
     let mut listed = RangeSet::from_iter(ranges.cloned());
-    let present = if is_first_use { archived.first() } else { archived.last() };
-    let last_end = listed.last().or(present).map(|heights| heights.end);
+    let get_end = |heights: &RangeSet<u64>| heights.last().map(|last| last.end);
+    let last_end = get_end(&listed).or(first_use_start).or(get_end(archived));
     listed.extend(last_end.map(|start| start..end).filter(|heights| !heights.is_empty()));
     listed.extend(archived.iter().cloned());
     let ranges = Vec::from_iter(listed.iter().cloned());

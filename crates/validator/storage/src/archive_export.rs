@@ -30,6 +30,9 @@ pub struct ExportSummary {
     pub archives: Vec<ArchiveSummary>,
     /// The heights that the directory lacks, because they were pruned before any export to it.
     pub pruned_heights: u64,
+    /// The first of those.
+    #[serde(skip)]
+    pub first_absent_height: Option<Height>,
 }
 
 /// Writes the stored heights that no header in `archive_directory` names to new files there. It fails
@@ -50,20 +53,27 @@ pub fn extend_archives(
     let mut archived = ArchiveSet::list(archive_directory, epochs)?.list_heights();
     let retained = history.get_retained();
     // The manifest comes first, so that an interrupted export hides no new gap.
-    let is_first_use = !is_recorded(&history.root, archive_directory)?;
-    update_manifest(&directory, &archived, retained.end, is_first_use)?;
+    let first_use_start = match is_recorded(&history.root, archive_directory)? {
+        true => None,
+        // A prune of this validator has relied on some archives, which may have been these.
+        false if history.get_first_height() > Height(1) => archived.first().map(|_| 1),
+        false => archived.first().map(|heights| heights.end),
+    };
+    update_manifest(&directory, &archived, retained.end, first_use_start)?;
     record_output(&history.root, archive_directory);
     let unarchived = archived.gaps(&retained).collect();
     let archives = write_heights(&history, epochs, unarchived, archive_directory, progress)?;
     archived.extend(archives.iter().map(get_heights));
-    let expected = update_manifest(&directory, &archived, retained.end, false)?;
+    let expected = update_manifest(&directory, &archived, retained.end, None)?;
     let gaps = history.list_gaps_below(get_last_height(&history.list_held()).next().0);
     if let Some(missing) = gaps.iter().find_map(|gap| archived.gaps(gap).next()) {
         return Err(StorageError::Missing { height: Height(missing.start) });
     }
     check_heights(&directory, &expected, &archived, retained.end)?;
     let pruned_heights = archived.gaps(&(1..retained.end)).map(|gap| gap.end - gap.start).sum();
-    history.log.check_tail().map(|()| ExportSummary { archives, pruned_heights })
+    let first_absent_height = archived.gaps(&(1..retained.end)).next().map(|gap| Height(gap.start));
+    history.log.check_tail()?;
+    Ok(ExportSummary { archives, pruned_heights, first_absent_height })
 }
 
 /// Checks the checksum of every batch in the archives of `archive_directory`, except in the unchanged files

@@ -82,21 +82,33 @@ impl<'a> ArchiveSet<'a> {
             }
         })
     }
-}
 
-impl Storage {
-    /// Stores the heights of [`Self::list_gaps`] that `archives` hold.
-    pub fn repair_history(&self, archives: &ArchiveSet, progress: Progress) -> Result<()> {
-        let (history, mut result) = (&self.store.history, Ok(()));
-        history.log.directory.recreate()?;
-        for gap in history.list_gaps() {
+    /// Adds to `history` those of `gaps` that any file can supply. The inner error is the first defect of a file.
+    pub(crate) fn copy_heights(
+        &self,
+        history: &History,
+        gaps: Vec<Range<u64>>,
+        progress: Progress,
+    ) -> Result<Result<()>> {
+        let mut result = Ok(());
+        for gap in gaps {
             let mut copier = history.log.start_copy();
-            result = result.and(archives.visit_batches(history, gap, |finalized| {
+            result = result.and(self.visit_batches(history, gap, |finalized| {
                 report_progress(progress, finalized.header().height)?;
                 copier.append(finalized.header().height.0, &encode_batch(finalized)?)
             })?);
             copier.finish()?;
         }
+        Ok(result)
+    }
+}
+
+impl Storage {
+    /// Stores the heights of [`Self::list_gaps`] that `archives` hold.
+    pub fn repair_history(&self, archives: &ArchiveSet, progress: Progress) -> Result<()> {
+        let history = &self.store.history;
+        history.log.directory.recreate()?;
+        let result = archives.copy_heights(history, history.list_gaps(), progress)?;
         history.log.repair_active().and(result)
     }
 }

@@ -1,5 +1,6 @@
 //! Opaque values that other crates encode: the latest aggregate, and evidence of misbehaviour.
 
+use std::collections::BTreeSet;
 use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering};
 
@@ -10,12 +11,14 @@ use silverbrook_types::{
 
 use crate::disk::Directory;
 use crate::error::tolerate_loss;
-use crate::frame::{read_value, write_value};
+use crate::frame::{is_value_intact, read_value, write_value};
 use crate::history::History;
-use crate::{Result, Storage};
+use crate::{BackupDefect, Result, Storage};
 
 pub(crate) const AGGREGATE_NAME: &str = "aggregate";
 pub(crate) const EVIDENCE_NAME: &str = "evidence";
+/// Names the files that `evidence/` has had. An operator deletes it to accept their loss.
+const EVIDENCE_LIST_NAME: &str = "evidence-list";
 /// One piece proves the fault; the bound keeps an offender from filling the disk.
 const MAX_EVIDENCE_PER_OFFENDER: usize = 8;
 
@@ -84,6 +87,23 @@ impl Storage {
         if names.len() < MAX_EVIDENCE_PER_OFFENDER && !names.contains(&name) {
             directory.recreate()?;
             write_value(&directory, &name, &(offender, bytes))?;
+            self.update_evidence_list()?;
+        }
+        Ok(())
+    }
+
+    /// Adds the intact files of evidence to their list, also those of a restore or an earlier release.
+    pub(crate) fn update_evidence_list(&self) -> Result<()> {
+        let (root, _writing) = (&self.store.root, self.store.writing_evidence.lock());
+        let (directory, mut listed) = (root.get_child(EVIDENCE_NAME), read_evidence_list(root)?);
+        let listed_count = listed.len();
+        for name in list_evidence_files(&directory)? {
+            if !listed.contains(&name) && is_value_intact(&directory, &name)? {
+                listed.insert(name);
+            }
+        }
+        if listed.len() > listed_count {
+            write_value(root, EVIDENCE_LIST_NAME, &listed)?;
         }
         Ok(())
     }
@@ -126,6 +146,26 @@ pub(crate) fn read_aggregate(root: &Directory) -> Result<Option<(Height, Vec<u8>
 
 pub(crate) fn read_aggregate_height(root: &Directory) -> Result<Option<Height>> {
     Ok(read_aggregate(root)?.map(|(height, _)| height))
+}
+
+/// The evidence that the data directory `source` has had, and that neither it nor `backup` has intact.
+pub(crate) fn list_lost_evidence(
+    source: &Directory,
+    backup: &Directory,
+) -> Result<Vec<BackupDefect>> {
+    let (mut defects, list_path) = (Vec::new(), source.path.join(EVIDENCE_LIST_NAME));
+    let [directory, copy] = [source, backup].map(|root| root.get_child(EVIDENCE_NAME));
+    for name in read_evidence_list(source)? {
+        if !is_value_intact(&copy, &name)? && !is_value_intact(&directory, &name)? {
+            let (path, list_path) = (directory.path.join(name), list_path.clone());
+            defects.push(BackupDefect::LostEvidence { path, list_path });
+        }
+    }
+    Ok(defects)
+}
+
+fn read_evidence_list(root: &Directory) -> Result<BTreeSet<String>> {
+    Ok(tolerate_loss(read_value(root, EVIDENCE_LIST_NAME))?.unwrap_or_default())
 }
 
 pub(crate) fn list_evidence_files(directory: &Directory) -> Result<Vec<String>> {

@@ -24,6 +24,7 @@ mod balance_tables;
 mod batch_cache;
 mod blobs;
 mod checked_files;
+mod clock_steps;
 mod codec;
 mod disk;
 mod epochs;
@@ -78,8 +79,9 @@ pub use epochs::read_last_certificate;
 pub use error::{Result, StorageError};
 pub use history::StagedHistory;
 pub use history_files::HistoryFiles;
+pub use index::Backlog;
 pub use lanes::{CertifiedPage, LaneQuery};
-pub use outputs::forget_output;
+pub use outputs::{copy_output_records, forget_output};
 pub use own_log::{RefillSummary, accept_own_log_loss, find_first_member_height, refill_own_log};
 pub use pruning::{
     Copies, DEFAULT_MIN_HISTORY_DAYS, PruneLimit, PrunePolicy, PruneSummary, prune_history,

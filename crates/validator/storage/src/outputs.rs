@@ -6,11 +6,11 @@ use std::path::{Path, PathBuf};
 use silverbrook_types::{Digest, GenesisRoot};
 
 use crate::disk::Directory;
-use crate::error::IoContext;
-use crate::frame::write_value;
+use crate::error::{IoContext, tolerate_loss};
+use crate::frame::{read_value, write_value};
 use crate::{Result, StorageError};
 
-/// Has one file for each path, so that concurrent commands need no lock. Only the names are read.
+/// Has one file for each path, so that concurrent commands need no lock. The name alone is the record.
 pub(crate) const OUTPUTS_NAME: &str = "outputs";
 
 /// Makes the next backup or export to `output` a first use.
@@ -28,6 +28,32 @@ pub(crate) fn list_output_files(directory: &Directory) -> Result<Vec<String>> {
     let mut names = directory.list()?;
     names.retain(|name| name.parse::<Digest>().is_ok());
     Ok(names)
+}
+
+/// The paths that the data directory `root` has used, except those whose file is corrupt.
+pub(crate) fn list_recorded_outputs(root: &Directory) -> Result<Vec<PathBuf>> {
+    let records = root.get_child(OUTPUTS_NAME);
+    let read_path = |name: String| tolerate_loss(read_value::<String>(&records, &name)).transpose();
+    list_output_files(&records)?
+        .into_iter()
+        .filter_map(read_path)
+        .map(|it| Ok(it?.into()))
+        .collect()
+}
+
+/// Adds the records in `source` to those in `target`. One is a data directory, and the other keeps
+/// a copy that outlives it.
+pub fn copy_output_records(source: &Path, target: &Path, genesis_root: GenesisRoot) -> Result<()> {
+    let [source, target] = [source, target].map(|path| Directory::new(path, genesis_root));
+    let records = target.get_child(OUTPUTS_NAME);
+    let names = records.list()?;
+    for path in list_recorded_outputs(&source)? {
+        if !names.contains(&format_name(&path)) {
+            records.create()?;
+            write_value(&records, &format_name(&path), &path.to_string_lossy().as_ref())?;
+        }
+    }
+    Ok(())
 }
 
 /// Whether the data directory `root` has used `output`.

@@ -12,6 +12,7 @@ use crate::archive_directory::check_not_absent;
 use crate::backup::check_not_backup;
 use crate::blobs::read_aggregate;
 use crate::checked_files::CheckedFiles;
+use crate::clock_steps::compute_past_time_ms;
 use crate::disk::Directory;
 use crate::error::tolerate_loss;
 use crate::frame::{read_value, write_value};
@@ -33,7 +34,7 @@ const PRUNING_DEFERRAL_MS: u64 = 3 * DAY_MS;
 #[derive(Clone, Copy, Debug)]
 pub struct PrunePolicy {
     /// Unix time. Ages count from it or from the newest batch, whichever is earlier, so that one
-    /// wrong clock deletes nothing early.
+    /// wrong clock deletes nothing early. A recorded step of the clock adds nothing to them.
     pub now_ms: u64,
     /// Younger history is always kept.
     pub min_age_days: u16,
@@ -100,7 +101,7 @@ pub fn prune_history(
     };
     // The last batch that is old enough stays, as the evidence that no younger one is missing.
     let find_by_age = |days| {
-        ignore_pruned(history.find_height_by_time(policy.get_max_timestamp_ms(&history, days)))
+        ignore_pruned(history.find_height_by_time(policy.get_max_timestamp_ms(&history, days)?))
     };
     let by_age = policy.max_age_days.map(find_by_age).transpose()?;
     let by_size = policy.max_bytes.map(|bytes| Height(history.log.find_size_boundary(bytes)));
@@ -177,9 +178,11 @@ pub fn prune_history(
 
 impl PrunePolicy {
     /// The latest timestamp that is `age_days` old.
-    pub(crate) fn get_max_timestamp_ms(&self, history: &History, age_days: u16) -> u64 {
+    pub(crate) fn get_max_timestamp_ms(&self, history: &History, age_days: u16) -> Result<u64> {
         let newest_ms = history.get_finalized().map_or(0, |header| header.timestamp_ms);
-        self.now_ms.min(newest_ms).saturating_sub(u64::from(age_days) * DAY_MS)
+        let age_ms = u64::from(age_days) * DAY_MS;
+        let past_time_ms = compute_past_time_ms(&history.root, self.now_ms, age_ms)?;
+        Ok(self.now_ms.min(newest_ms).saturating_sub(age_ms).min(past_time_ms))
     }
 }
 

@@ -16,7 +16,7 @@ use crate::index::{
     View, compute_reference_key, compute_request_key, get_account_key, get_chain_key,
 };
 use crate::own_log::find_link;
-use crate::{Result, Storage, StorageError};
+use crate::{Backlog, Result, Storage, StorageError};
 
 /// A page ends early once it has read this much, in units of one decoded operation.
 const MAX_PAGE_COST: usize = 400_000;
@@ -129,11 +129,22 @@ impl Storage {
         since_ms: u64,
         matches: impl Fn(&Request) -> bool,
     ) -> Result<RequestLookup> {
+        self.find_request_with(key, since_ms, matches, Backlog::Index)
+    }
+
+    /// Like [`Self::find_request`]. A caller for which others wait gives [`Backlog::Refuse`].
+    pub fn find_request_with(
+        &self,
+        key: RequestKey,
+        since_ms: u64,
+        matches: impl Fn(&Request) -> bool,
+        backlog: Backlog,
+    ) -> Result<RequestLookup> {
         let history = &self.store.history;
         let last = history.get_finalized().map(|header| (header.height, header.timestamp_ms));
         let (height, timestamp_ms) = last.unwrap_or_default();
         let is_enough = |_, first_timestamp_ms| first_timestamp_ms <= since_ms;
-        let mut view = self.store.index.collect_view(history, height, is_enough);
+        let mut view = self.store.index.collect_view_with(history, height, is_enough, backlog);
         let is_pruned = |error: &StorageError| matches!(error, StorageError::Pruned { .. });
         if let Some(error) = view.shortfall.take_if(|error| !is_pruned(error)) {
             return Err(error);

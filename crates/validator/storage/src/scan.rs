@@ -55,6 +55,7 @@ impl Storage {
             .and(history.repair_retention())
             .and(self.read_aggregate().map(drop))
             .and(self.check_quota_files())
+            .and(self.update_evidence_list())
             .and(self.repair_log(&history.log))
             .and(self.repair_log(&self.store.proofs))
             .and(self.repair_own_log())

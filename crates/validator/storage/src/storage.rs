@@ -17,6 +17,7 @@ use crate::backup::check_not_backup;
 use crate::balance_tables::TABLES_NAME;
 use crate::batch_cache::BatchCache;
 use crate::blobs::{AggregateCache, EVIDENCE_NAME};
+use crate::clock_steps::ClockMonitor;
 use crate::disk::{Directory, DirectoryLock};
 use crate::error::{IoContext, tolerate_loss};
 use crate::frame::{read_value, write_value};
@@ -92,6 +93,9 @@ pub(crate) struct Store {
     pub archive_claim: Mutex<Option<ArchiveClaim>>,
     pub failing_tasks: Mutex<BTreeSet<&'static str>>,
     pub prunable_gap_height: Mutex<Height>,
+    pub clock_monitor: Mutex<ClockMonitor>,
+    /// Held while the list of evidence is written.
+    pub writing_evidence: Mutex<()>,
     pub voting_log: Mutex<VotingLog>,
     /// Held while the epoch chain is written.
     pub writing_epochs: Mutex<()>,
@@ -185,6 +189,8 @@ impl Storage {
             archive_claim: Mutex::default(),
             failing_tasks: Mutex::default(),
             prunable_gap_height: Mutex::default(),
+            clock_monitor: ClockMonitor::load(&root)?.into(),
+            writing_evidence: Mutex::new(()),
             voting_log: Mutex::new(voting_log),
             writing_epochs: Mutex::new(()),
             finalizing: Mutex::new(watermark),

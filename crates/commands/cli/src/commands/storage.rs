@@ -10,7 +10,7 @@ use serde::Serialize;
 use silverbrook_audit::Bundle;
 use silverbrook_node::{NodeConfig, NodeError, prove_archived_heights};
 use silverbrook_storage::{self as storage, PrunePolicy, StorageError};
-use silverbrook_types::{EpochHistory, GenesisDescriptor, Height};
+use silverbrook_types::{EpochHistory, GenesisDescriptor, GenesisRoot, Height};
 
 use super::{dump_history, verify_history};
 use crate::error::{InputContext, InputError, ensure_input};
@@ -123,15 +123,47 @@ pub struct OutputUpdate {
     is_new: bool,
 }
 
+/// The record of used outputs in `data_dir`, and its copy beside `node.toml`, which survives a lost disk.
+struct OutputRecords {
+    data_dir: PathBuf,
+    copy_directory: PathBuf,
+    genesis_root: GenesisRoot,
+}
+
+impl OutputRecords {
+    fn open(validator: &Validator, data_dir: &Path, epochs: &EpochHistory) -> Self {
+        let genesis_root = epochs.genesis_root();
+        let name = format!("used-outputs-{:.16}", genesis_root.to_string());
+        let copy_directory = validator.config.with_file_name(name);
+        let records = Self { data_dir: data_dir.to_owned(), copy_directory, genesis_root };
+        if data_dir.is_dir() {
+            records.copy_records(&records.copy_directory, data_dir);
+        }
+        records
+    }
+
+    /// The configuration may be read-only, and a full disk must not prevent its own export.
+    fn copy_records(&self, source: &Path, target: &Path) {
+        if let Err(error) = storage::copy_output_records(source, target, self.genesis_root) {
+            tracing::debug!(%error, "cannot copy the record of used outputs");
+        }
+    }
+}
+
+/// A command that fails may have used a new output too.
+impl Drop for OutputRecords {
+    fn drop(&mut self) {
+        self.copy_records(&self.data_dir, &self.copy_directory);
+    }
+}
+
 impl OutputUpdate {
-    fn forget_output(
-        &self,
-        data_dir: &Path,
-        epochs: &EpochHistory,
-        output: &Path,
-    ) -> Result<(), StorageError> {
+    fn forget_output(&self, records: &OutputRecords, output: &Path) -> Result<(), StorageError> {
+        let mut roots = [&records.copy_directory, &records.data_dir].into_iter();
         match self.is_new {
-            true => storage::forget_output(data_dir, epochs.genesis_root(), output),
+            true => {
+                roots.try_for_each(|it| storage::forget_output(it, records.genesis_root, output))
+            }
             false => Ok(()),
         }
     }
@@ -147,7 +179,8 @@ impl HistoryArguments {
             Self::Export { validator, output, from_height, to_height, update } => {
                 let (NodeConfig { data_dir, storage: settings, .. }, epochs) = validator.load()?;
                 let heights = (from_height, to_height);
-                update.forget_output(&data_dir, &epochs, &output)?;
+                let records = OutputRecords::open(&validator, &data_dir, &epochs);
+                update.forget_output(&records, &output)?;
                 if !output.is_dir() && !output.to_string_lossy().ends_with('/') {
                     return run_operation(|progress| {
                         storage::export_archive(&data_dir, &epochs, heights, &output, progress)
@@ -174,6 +207,7 @@ impl HistoryArguments {
             }
             Self::Prune { validator, archive, min_age_days } => {
                 let (config, epochs) = validator.load()?;
+                let _records = OutputRecords::open(&validator, &config.data_dir, &epochs);
                 let configured = config.storage.create_prune_policy();
                 let policy = PrunePolicy {
                     min_age_days: min_age_days.unwrap_or(configured.min_age_days),
@@ -233,7 +267,8 @@ impl BackupArguments {
         let (NodeConfig { data_dir, .. }, epochs) = validator.load()?;
         let summary = run_with_progress(|progress| match &self {
             Self::Create { output, update, .. } => {
-                update.forget_output(&data_dir, &epochs, output)?;
+                let records = OutputRecords::open(validator, &data_dir, &epochs);
+                update.forget_output(&records, output)?;
                 storage::create_backup(&data_dir, &epochs, output, update.get_max_age())
             }
             Self::Verify { backup, .. } => storage::verify_backup(backup, &epochs, progress),

@@ -4,7 +4,7 @@ use std::process::Command;
 
 use serde_json::json;
 
-use crate::harness::{Devnet, Process, Workspace, lock_machine, wait_until};
+use crate::harness::{BINARY, Devnet, Process, Workspace, lock_machine, wait_until};
 
 /// Restarts all four validators, each under the command that `get_wrapper` returns.
 pub fn start_wrapped_validators(
@@ -35,11 +35,15 @@ fn start_wrapped_devnet(
 fn start_devnet_with_clock_files(workspace: &Workspace) -> (Devnet, [Process; 4]) {
     start_wrapped_devnet(workspace, |index| {
         workspace.write_file(&format!("clock-{index}"), "+0");
-        format!(
-            "env LD_PRELOAD=/usr/$LIB/faketime/libfaketimeMT.so.1 FAKETIME_TIMESTAMP_FILE=clock-{index} \
-             FAKETIME_CACHE_DURATION=1 FAKETIME_DONT_FAKE_MONOTONIC=1"
-        )
+        format_clock_wrapper(index)
     })
+}
+
+fn format_clock_wrapper(index: usize) -> String {
+    format!(
+        "env LD_PRELOAD=/usr/$LIB/faketime/libfaketimeMT.so.1 FAKETIME_TIMESTAMP_FILE=clock-{index} \
+         FAKETIME_CACHE_DURATION=1 FAKETIME_DONT_FAKE_MONOTONIC=1"
+    )
 }
 
 fn start_observer(workspace: &Workspace) -> Process {
@@ -120,6 +124,40 @@ fn status_names_each_wrong_clock() {
 
     set_clocks(4, "+0");
     wait_for_diagnosis(1, 1, "ahead of the validators' clocks, so no transfer is saved");
+}
+
+#[test]
+#[ignore = "needs the Debian package libfaketime"]
+fn step_of_all_clocks_ages_no_history_of_a_running_validator() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let devnet = workspace.start_devnet("--accounts 8 --set storage.snapshot_interval_heights=1");
+    let _validators = start_wrapped_validators(&workspace, &devnet, |index| {
+        workspace.write_file(&format!("clock-{index}"), "+0");
+        format_clock_wrapper(index)
+    });
+    let run_command = |arguments: &str| {
+        let command = format!("{} {} {arguments}", format_clock_wrapper(0), *BINARY);
+        workspace.start_process(command.split(' ')).expect_json(0)
+    };
+    let pay = || run_command("transfer --cluster net --from 0 --to 1 --amount 1 --timeout 300");
+    (0..3).for_each(|_| drop(pay()));
+    (0..4).for_each(|index| workspace.write_file(&format!("clock-{index}"), "+70d"));
+    wait_until("validator 0 has the new time", || {
+        let status = workspace.run_command("status --cluster net --validator 0").stdout;
+        status.contains("the clock of the host that runs this command")
+    });
+    let (config, url) = ("--config net/validator-0/node.toml", devnet.get_field(0, "api_url"));
+    let prune = format!("history prune {config} --archive archives");
+    // Only the minimum age keeps the history once a snapshot after the step is under the aggregate.
+    wait_until("a prune without a minimum age deletes the heights before the step", || {
+        let height = [(); 3].map(|()| pay()["height"].take())[2].clone();
+        run_command(&format!(
+            "export-proof --url {url} --min-height {height} --timeout 300 --output bundle"
+        ));
+        run_command(&format!("history export {config} --output archives/"));
+        assert_eq!(run_command(&prune)["pruned_heights"], 0);
+        run_command(&format!("{prune} --min-age-days 0"))["pruned_heights"] != 0
+    });
 }
 
 /// The library stands for AWS-LC, whose destructor makes a later TLS handshake of another thread abort.

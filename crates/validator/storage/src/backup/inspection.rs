@@ -39,6 +39,17 @@ pub enum BackupDefect {
         .0.start, .0.end - 1
     )]
     MissingOwnHeights(Range<u64>),
+    #[error(
+        "heights {} to {} were pruned before it copied them; put any member's archives of them into a \
+         directory to which the validator exports, or delete {record_path} to accept the gap",
+        heights.start, heights.end - 1
+    )]
+    SkippedHeights { heights: Range<u64>, record_path: PathBuf },
+    #[error(
+        "the validator has lost {path}; copy it back from another backup, or delete {list_path} to \
+         accept the loss"
+    )]
+    LostEvidence { path: PathBuf, list_path: PathBuf },
     #[error("the seal of epoch {0} is missing")]
     MissingSeal(Epoch),
     #[error("{0} is damaged")]

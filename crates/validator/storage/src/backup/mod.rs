@@ -10,6 +10,7 @@
 mod inspection;
 mod manifest;
 mod merge;
+mod skipped;
 
 use std::ops::Range;
 use std::path::Path;
@@ -25,7 +26,10 @@ pub use self::inspection::BackupDefect;
 use self::inspection::Inspection;
 use self::manifest::{Manifest, list_file_defects, list_history_files, start_update};
 use self::merge::{merge_state, remove_state_above};
-use crate::blobs::read_aggregate_height;
+use self::skipped::{
+    copy_skipped_heights, list_accounted_heights, list_skipped_defects, record_skipped_heights,
+};
+use crate::blobs::{list_lost_evidence, read_aggregate_height};
 use crate::checked_files::CheckedFiles;
 use crate::disk::{Directory, DirectoryLock, TEMPORARY_SUFFIX};
 use crate::epochs::read_seals;
@@ -104,7 +108,13 @@ pub fn create_backup(
     let mut irreplaceable = manifest.repair_permanent_files(&source, &target)?;
 
     let is_checked = |path: &Path| checked.contains(path);
+    let accounted = list_accounted_heights(&target)?;
+    record_skipped_heights(&history, &target, &accounted)?;
     let merged = merge_state(&source, &target, epochs, History::open_read_only, &is_checked)?;
+    // A prune may have run meanwhile.
+    record_skipped_heights(&merged.source, &target, &accounted)?;
+    copy_skipped_heights(&source, &merged.target, epochs)?;
+    let skipped_defects = list_skipped_defects(&merged.target)?;
     let held = list_held_heights(&merged.target)?;
     let damaged =
         get_last_height(&held).next().0..get_last_height(&merged.source.list_held()).next().0;
@@ -120,7 +130,8 @@ pub fn create_backup(
     inspection.remove_obsolete_files(epochs)?;
     irreplaceable.add_absent_quotas(&target, inspection.list_required_quotas(epochs))?;
     let mut file_defects = irreplaceable.write_with_current_files(&target, (&known, &checked))?;
-    file_defects.extend(member_defect);
+    file_defects.extend(member_defect.into_iter().chain(skipped_defects));
+    file_defects.extend(list_lost_evidence(&source, &target)?);
     inspection.check_backup(epochs, file_defects)?;
     checked.write_record(list_history_files(&target)?.iter())?;
     merged.source.log.check_tail().map(|()| inspection.summarize(merged.copied_bytes))

@@ -90,6 +90,13 @@ impl Index {
         Ok(())
     }
 
+    /// Drops each part that has a height above `height`.
+    pub fn remove_above(&self, height: Height) {
+        for part in self.select_parts(|part| part.heights.end > height.next().0) {
+            self.table.write().remove(&part);
+        }
+    }
+
     fn select_parts(&self, predicate: impl Fn(&Part) -> bool) -> Vec<Arc<Part>> {
         self.table.read().parts.values().filter(|part| predicate(part)).cloned().collect()
     }

@@ -34,6 +34,20 @@ const MAX_BUFFERED_BATCHES: usize = 256;
 /// Queries may fill the buffer to this multiple of its limits. Beyond that they are refused.
 const QUERY_BUFFER_FACTOR: usize = 4;
 
+/// Indexing this much history takes tens of milliseconds.
+const MAX_SMALL_BACKLOG_BYTES: u64 = 1 << 20;
+/// A backlog of at most this many heights is small at any size. The worker's interval leaves that many.
+const MAX_SMALL_BACKLOG_HEIGHTS: u64 = 16;
+
+/// What a query does with a large range of stored heights that are not indexed, as after a state sync.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Backlog {
+    /// It indexes them, which can take most of a second.
+    Index,
+    /// It fails with [`StorageError::Indexing`], and leaves them to the background worker.
+    Refuse,
+}
+
 pub(crate) struct Index {
     directory: Directory,
     /// Of the runs' file names.
@@ -110,6 +124,17 @@ impl Index {
         last_height: Height,
         is_enough: impl Fn(u64, u64) -> bool,
     ) -> View<'_> {
+        self.collect_view_with(history, last_height, is_enough, Backlog::Index)
+    }
+
+    /// Like [`Self::collect_view`], with a choice of who indexes a large `backlog`.
+    pub fn collect_view_with(
+        &self,
+        history: &History,
+        last_height: Height,
+        is_enough: impl Fn(u64, u64) -> bool,
+        backlog: Backlog,
+    ) -> View<'_> {
         let mut view = View { index: self, parts: Vec::new(), shortfall: None };
         let mut end = last_height.next().0;
         while end > 1 && view.shortfall.is_none() {
@@ -126,10 +151,13 @@ impl Index {
                 }
             }
             let is_overfull = self.is_buffer_full(&table, QUERY_BUFFER_FACTOR);
+            let indexed_end = table.parts.range(..end).next_back().map_or(1, |it| it.1.heights.end);
             drop(table);
             let height = Height(end - 1);
             if end > 1 {
-                view.shortfall = match is_overfull {
+                let is_refused =
+                    backlog == Backlog::Refuse && is_large_backlog(history, indexed_end..end);
+                view.shortfall = match is_overfull || is_refused {
                     true => Some(StorageError::Indexing { height }),
                     false => self.index_height(history, height).err(),
                 };
@@ -342,6 +370,18 @@ impl From<Run> for Part {
             (run.trailer.heights.clone(), run.trailer.first_timestamp_ms);
         Self { heights, first_timestamp_ms, source: Source::Run(run) }
     }
+}
+
+/// Only the stored heights at the end of `unindexed` count, as far as a query could index them.
+fn is_large_backlog(history: &History, unindexed: Range<u64>) -> bool {
+    let max_count = (QUERY_BUFFER_FACTOR * MAX_BUFFERED_BATCHES) as u64;
+    let start = unindexed.start.max(unindexed.end.saturating_sub(max_count));
+    let stored = history.list_stored(start.max(history.get_first_height().0)..unindexed.end).pop();
+    stored.is_some_and(|heights| {
+        heights.end == unindexed.end
+            && heights.end - heights.start > MAX_SMALL_BACKLOG_HEIGHTS
+            && history.log.estimate_bytes(heights) > MAX_SMALL_BACKLOG_BYTES
+    })
 }
 
 fn find_entry(entries: &[Entry], key: u64) -> Option<&Entry> {

@@ -13,11 +13,14 @@ use super::writer::LogWriter;
 use super::{LOST_HEIGHTS_NAME, OwnLog};
 use crate::archive::report_progress;
 use crate::backup::check_not_backup;
+use crate::blobs::read_aggregate_height;
 use crate::disk::Directory;
 use crate::error::tolerate_loss;
 use crate::frame::{read_value, write_value};
+use crate::height_log::HeightLog;
 use crate::history::{History, count_heights};
 use crate::snapshot::{SNAPSHOTS_NAME, Snapshots};
+use crate::storage::PROOFS_NAME;
 use crate::{ArchiveSet, Progress, Result, StorageError};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
@@ -137,7 +140,12 @@ pub(crate) fn prepare_pruning(
     if is_pruning {
         log.verify_segments(kept_height.0..end, |_| report_progress(progress, first_height))?;
     }
-    match log.fill_gaps(history, archives, heights.clone(), progress) {
+    let mut filled = log.fill_gaps(history, archives, heights.clone(), progress);
+    if archives.is_none() && filled.as_ref().is_err_and(StorageError::is_disk_full) {
+        remove_aggregated_proofs(history)?;
+        filled = log.fill_gaps(history, archives, heights.clone(), progress);
+    }
+    match filled {
         Err(error) if error.is_disk_full() && archives.is_none() => {
             if let Some(gap) = log.list_gaps(kept_height.0.max(heights.start)..end).first() {
                 let start = find_replay_start(history, &(kept_height.0..end), gap.start)?;
@@ -165,6 +173,13 @@ pub(crate) fn prepare_pruning(
         }
     }
     Ok(first_height)
+}
+
+/// Frees space for the own log. Only lagging peers use these proofs, and they can sync to the aggregate instead.
+fn remove_aggregated_proofs(history: &History) -> Result<()> {
+    let aggregate_height = read_aggregate_height(&history.root)?.unwrap_or_default();
+    let proofs = HeightLog::open_read_only(history.root.get_child(PROOFS_NAME))?;
+    proofs.remove_below(aggregate_height.min(history.get_finalized_height()).0)
 }
 
 impl OwnLog {

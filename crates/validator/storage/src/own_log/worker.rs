@@ -82,6 +82,22 @@ impl Storage {
         })
     }
 
+    /// Calls `move_files`, which removes the segments and index runs above `height`, while no step writes any.
+    pub(crate) fn truncate_own_log(
+        &self,
+        height: Height,
+        move_files: impl FnOnce() -> Result<()>,
+    ) -> Result<()> {
+        let Some(live) = self.store.own_log.get() else { return move_files() };
+        let mut state = live.state.lock();
+        if let Some(mut writer) = std::mem::take(&mut *state).writer {
+            writer.seal_segment(&live.log)?;
+        }
+        let result = move_files();
+        live.index.remove_above(height);
+        live.log.list_segments(None).and(result)
+    }
+
     /// Some of the newest links of `member`, if that is the own one.
     pub(crate) fn get_open_links(&self, member: MemberIndex) -> Arc<Links> {
         let live = self.store.own_log.get().filter(|live| live.log.member == member);

@@ -56,11 +56,17 @@ impl Storage {
         let (base, epoch) = (restart.header().get_batch_ref(), restart.seal.epoch);
         let voting = self.store.voting_log.lock().state.collect_evidence();
         let signed_height = voting.find_omitted_vote(epoch, base).unwrap_or_default();
-        let height = find_highest_stored_height(root)?.max(signed_height);
-        if is_contradicted || height > base.height {
+        let applied_height = find_highest_height(root, &[SNAPSHOTS_NAME, TABLES_NAME, INDEX_NAME])?;
+        if is_contradicted || applied_height.max(signed_height) > base.height {
+            let height = find_highest_stored_height(root)?.max(signed_height);
             return Err(StorageError::DiscardedHeight { height, restart_height: base.height });
         }
-        Ok(())
+        // A refill has written any later pages from an archive, so they are no copy of their heights.
+        let target = get_discard_directory(root, restart.header().compute_digest());
+        self.truncate_own_log(base.height, || {
+            keep_pages_through(root, base.height)?;
+            move_derived_files(root, &target, &[OWN_INDEX_NAME, OWN_LOG_NAME], base.height)
+        })
     }
 }
 
@@ -77,14 +83,7 @@ impl LockedDirectory {
         let root = &self.root;
         let target = get_discard_directory(root, restart_digest);
         keep_pages_through(root, height)?;
-        for name in DERIVED_NAMES {
-            let directory = root.get_child(name);
-            for file_name in directory.list()? {
-                if parse_last_height(&file_name) > Some(height) {
-                    move_file(&directory, &target.get_child(name), &file_name)?;
-                }
-            }
-        }
+        move_derived_files(root, &target, &DERIVED_NAMES, height)?;
         if read_aggregate_height(root)? > Some(height) {
             move_file(root, &target, AGGREGATE_NAME)?;
         }
@@ -117,14 +116,37 @@ impl LockedDirectory {
     }
 }
 
+/// Moves the files above `height` from the subdirectories `names` of `root` to those of `target`.
+fn move_derived_files(
+    root: &Directory,
+    target: &Directory,
+    names: &[&str],
+    height: Height,
+) -> Result<()> {
+    for name in names {
+        let directory = root.get_child(name);
+        for file_name in directory.list()? {
+            if parse_last_height(&file_name) > Some(height) {
+                move_file(&directory, &target.get_child(name), &file_name)?;
+            }
+        }
+    }
+    Ok(())
+}
+
 pub(super) fn get_discard_directory(root: &Directory, restart_digest: Digest) -> Directory {
     root.get_child(&format!("discarded-{:.16}", restart_digest.to_string()))
 }
 
 /// The greatest height of any batch, proof, snapshot, index file, page of the own log, aggregate or watermark.
 pub(crate) fn find_highest_stored_height(root: &Directory) -> Result<Height> {
+    find_highest_height(root, &DERIVED_NAMES)
+}
+
+/// Like [`find_highest_stored_height`], with only `derived_names` of the derived directories.
+fn find_highest_height(root: &Directory, derived_names: &[&str]) -> Result<Height> {
     let mut heights = Vec::from_iter(read_aggregate_height(root)?);
-    for name in DERIVED_NAMES {
+    for name in derived_names {
         heights
             .extend(root.get_child(name).list()?.iter().filter_map(|name| parse_last_height(name)));
     }

@@ -136,6 +136,9 @@ fn backup_keeps_its_heights_and_snapshot_whatever_the_validator_prunes_or_loses(
     archived.archive_and_prune(PRUNE_ALL);
     let (data, archives) = (synced.directory.path(), archived.archives.path());
     refill_own_log(data, &ledger.epochs, archives, IGNORE_PROGRESS).unwrap();
+    let message = update_backup(&ledger, &synced, backup.path()).unwrap_err().to_string();
+    assert!(message.contains("heights 61 to 79 were pruned before it copied them"), "{message}");
+    fs::remove_file(backup.path().join("skipped-heights")).unwrap();
     assert_eq!(update_backup(&ledger, &synced, backup.path()).unwrap().pruned_heights, 19);
     assert_eq!(restore_heights(&ledger, backup.path()), (100, (1..=60).chain(80..=100).collect()));
 }

@@ -362,3 +362,26 @@ fn backup_that_is_refused_for_discarded_heights_keeps_its_restart() {
     update_after_restart(3, 2).unwrap_err();
     assert!(read_chain() == expected, "the refused update has changed the epoch chain");
 }
+
+#[test]
+fn pages_that_a_refill_took_from_discarded_heights_are_moved_when_the_restart_arrives() {
+    let ledger = Ledger::generate(40, 3);
+    let (peer, (epochs, _)) = (Validator::new(&ledger, 1..41, 40), create_restart(&ledger, 25));
+    let archives = peer.archives.path();
+    extend_archives(peer.directory.path(), &ledger.epochs, archives, IGNORE_PROGRESS).unwrap();
+    for is_running in [false, true] {
+        let offline = Validator::new(&ledger, 1..21, 20);
+        let (data, storage) = (offline.directory.path(), &offline.storage);
+        crate::refill_own_log(data, &ledger.epochs, archives, IGNORE_PROGRESS).unwrap();
+        if is_running {
+            storage.start_own_log(MemberIndex(0)).unwrap();
+            finish_maintenance(storage);
+        }
+        storage.write_epochs(&epochs).unwrap();
+        storage.start_own_log(MemberIndex(0)).unwrap();
+        super::own_log::check_own_history(&ledger, storage);
+        let offline = offline.reopen();
+        let stored = StoredLedger::read(offline.directory.path(), &epochs).unwrap();
+        assert!(stored.highest_height <= Height(25), "{}", stored.highest_height);
+    }
+}

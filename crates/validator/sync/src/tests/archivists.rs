@@ -94,3 +94,15 @@ fn rounds_are_frequent_during_a_backfill_and_never_consecutive() {
     assert_eq!(list_rounds(3600, true), [60, 120, 180]);
     assert_eq!(list_rounds(1, false), [1, 3, 5]);
 }
+
+#[test]
+#[ignore = "known failure: archivists without archives are believed, and a challenge cannot expose them"]
+fn archivists_without_archives_attest_no_height() {
+    let source = Source::generate(250, None);
+    // Like any validator that has yet to prune, it has the heights in its data directory.
+    let lying: Behaviour = |source, response| match response {
+        Response::Refusal(Request::ArchiveClaim) => claim_height::<200>(source, response),
+        response => Some(response),
+    };
+    assert_eq!(ask_archivists((&source, &source.storage), [lying; 3], 0, false), None);
+}

@@ -230,6 +230,18 @@ fn mirror_prunes_old_heights_and_still_dumps_them() {
         .start_command(&format!("mirror --data-dir mirror --listen 127.0.0.1:0 {arguments}"));
     assert_ne!(refused.wait_for_exit(), Some(0));
     assert!(refused.read_log().contains("it has no archives"), "{}", refused.read_log());
+
+    // Another member's directory lacks the pruned heights.
+    std::fs::create_dir(&archives).unwrap();
+    let export =
+        format!("history export --config net/validator-0/node.toml --from-height {height}");
+    workspace.expect_json(0, &format!("{export} --output mirror/archives/late.archive"));
+    let mirror = Mirror::start(&workspace, arguments);
+    wait_until("the mirror reports the absent archives", || {
+        mirror.get_json("/v1/status")["failing_tasks"] == serde_json::json!(["archiver"])
+    });
+    mirror.kill();
+    std::fs::remove_dir_all(&archives).unwrap();
     std::fs::rename(moved, archives).unwrap();
     Mirror::start(&workspace, arguments).wait_for_height(save_transfer(2));
     assert_eq!(read_dump(), expected);

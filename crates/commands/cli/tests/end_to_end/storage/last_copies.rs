@@ -123,3 +123,25 @@ fn backup_and_export_stop_at_a_volume_that_is_no_longer_mounted() {
         workspace.expect_json(0, &format!("{command} --new"));
     }
 }
+
+#[test]
+fn wiped_validator_still_stops_at_a_volume_that_is_no_longer_mounted() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let mut devnet = workspace.start_devnet("--accounts 8");
+    save_transfers(&workspace, 1);
+    let commands = [
+        format!("backup create {CONFIG} --output volume/data"),
+        format!("history export {CONFIG} --output volume/archives/"),
+    ];
+    commands.iter().for_each(|command| _ = workspace.expect_json(0, command));
+    fs::rename(workspace.get_path("volume"), workspace.get_path("unmounted")).unwrap();
+    devnet.kill_validators(&[0]);
+    fs::remove_dir_all(devnet.get_field(0, "data_dir")).unwrap();
+    devnet.restart_validator(&workspace, 0);
+    save_transfers(&workspace, 1);
+    super::wait_until_ready(&workspace);
+    for command in commands {
+        workspace.expect_error(1, &command, "mount its volume");
+        workspace.expect_json(0, &format!("{command} --new"));
+    }
+}

@@ -55,9 +55,13 @@ fn heights_that_a_backfill_adds_during_a_prune_are_kept() {
 fn pruning_frees_space_on_a_full_disk_and_keeps_the_own_history() {
     let ledger = Ledger::generate(100, 3);
     // Height 56 is the last checkpoint from which the history continues an own log that ends at 60.
-    for (own_log_height, has_archives, expected) in
-        [(100, true, 87), (60, true, 87), (100, false, 87), (60, false, 56)]
-    {
+    for (own_log_height, has_archives, has_proofs, expected) in [
+        (100, true, true, 87),
+        (60, true, true, 87),
+        (100, false, true, 87),
+        (60, false, true, 87),
+        (60, false, false, 56),
+    ] {
         let validator = Validator::new(&ledger, 1..own_log_height + 1, own_log_height);
         validator.storage.start_own_log(silverbrook_types::MemberIndex(0)).unwrap();
         finish_maintenance(&validator.storage);
@@ -68,6 +72,9 @@ fn pruning_frees_space_on_a_full_disk_and_keeps_the_own_history() {
         drop(storage);
         let (data, epochs) = (directory.path(), &ledger.epochs);
         extend_archives(data, epochs, archives.path(), IGNORE_PROGRESS).unwrap();
+        if !has_proofs {
+            fs::remove_dir_all(data.join("proofs")).unwrap();
+        }
         let copies = match has_archives {
             true => Copies::Local(archives.path()),
             false => Copies::Attested(Height(100)),

@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::path::Path;
+use std::time::Duration;
 
 use itertools::Itertools;
 use silverbrook_types::*;
@@ -62,7 +63,14 @@ fn update_that_fails_at_any_step_restores_a_consistent_state() {
     for source in [whole, pruned] {
         for success_count in 0.. {
             let backup = copy_directory(earlier.path());
-            let update = || update_backup(&ledger, &source, backup.path()).is_ok();
+            // The record of each earlier copy would add operations. That of the archives supplies the pruned heights.
+            let root = &source.storage.store.root;
+            fs::remove_dir_all(root.path.join(outputs::OUTPUTS_NAME)).ok();
+            outputs::record_output(root, source.archives.path());
+            let update = || {
+                crate::create_backup(&root.path, &ledger.epochs, backup.path(), Duration::ZERO)
+                    .is_ok()
+            };
             let (is_complete, _) = run_with_fault(success_count, update);
             let verified = verify_backup(backup.path(), &ledger.epochs, IGNORE_PROGRESS).unwrap();
             let (storage, _directory) = open_restored(&ledger, backup.path());
@@ -74,6 +82,7 @@ fn update_that_fails_at_any_step_restores_a_consistent_state() {
             assert!(storage.list_missing_proofs().iter().all(|lost| lost.start > Height(20)));
             if is_complete {
                 assert_eq!((height, storage.list_missing_proofs()), (Height(100), vec![]));
+                assert_eq!(verified.pruned_heights, 0);
                 break;
             }
         }
