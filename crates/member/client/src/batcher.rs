@@ -8,7 +8,7 @@ use silverbrook_types::limits::MAX_REQUEST_OPERATIONS;
 use silverbrook_types::{Call, Height, Lane, MemberIndex, Operation, ValidatorIndex};
 use tokio::runtime::Handle;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
-use tokio::time::{MissedTickBehavior, interval};
+use tokio::time::{Instant, MissedTickBehavior, interval, timeout};
 
 use crate::grouping::{GroupReceiver, MAX_REQUESTS_IN_FLIGHT};
 use crate::signer::may_be_outdated;
@@ -16,6 +16,11 @@ use crate::window::{QUEUE_SCAN_INTERVAL, QueuedCost, SendWindow};
 use crate::{
     Client, ClientError, Completion, DEFAULT_EXPIRY, RequestSigner, UnpaidProof, get_unix_time_ms,
 };
+
+/// A restart of the ledger takes longer than this.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(5);
+/// Silent validators delay the first request after an idle period by at most this.
+const EPOCH_REFRESH_TIMEOUT: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Copy, Debug)]
 pub struct BatcherConfig {
@@ -44,6 +49,8 @@ pub struct BatcherConfig {
 ///
 /// Once a restart of the ledger has discarded a height that its client had verified, every call fails with
 /// [`ClientError::DiscardedHeight`]. Check the earlier results against the feed, with a new [`Client`].
+/// A request that was signed before the client could learn of the restart may still be saved. So after a pause
+/// of 5 s, the batcher first asks the validators for their epochs, for at most 0.5 s.
 #[derive(Clone)]
 pub struct Batcher {
     signer: Arc<RequestSigner>,
@@ -221,6 +228,7 @@ async fn send_requests(
     };
     let mut scans = interval(QUEUE_SCAN_INTERVAL);
     scans.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    let mut last_sent_at = Instant::now();
     loop {
         let wait_for_turn = async {
             window.wait_for_capacity().await;
@@ -242,6 +250,11 @@ async fn send_requests(
         };
         let in_flight_count = MAX_REQUESTS_IN_FLIGHT - request_permits.available_permits();
         let Some(mut entries) = groups.receive_group(in_flight_count).await else { return };
+        // An idle client has had no response that would show it a restart.
+        if last_sent_at.elapsed() >= IDLE_TIMEOUT && client.get_highest_header().is_some() {
+            _ = timeout(EPOCH_REFRESH_TIMEOUT, client.refresh_epochs()).await;
+        }
+        last_sent_at = Instant::now();
         let now_ms = get_unix_time_ms();
         let is_overdue = create_overdue_check(now_ms);
         let overdue = entries.extract_if(.., |entry| is_overdue(entry));

@@ -1,5 +1,6 @@
 //! Each caller of a batcher gets the result of its own operations, in time.
 
+use std::collections::HashSet;
 use std::task::Poll;
 use std::time::Duration;
 
@@ -89,4 +90,25 @@ async fn single_requests_wait_unsigned_behind_the_window_in_their_order() {
     for wait in waits {
         timeout(TIMEOUT / 2, wait).await.expect("a permit has leaked").unwrap().record_result(true);
     }
+}
+
+#[tokio::test]
+#[ignore = "known failure: `submit_request` sends every signed request at once, without a window"]
+async fn flood_of_signed_requests_stays_within_the_member_window() {
+    let (ledger, client, signer) = start_ledger([Silent; 4]).await;
+    let (request_count, operations) = (100, vec![create_transfer(1, false); 1024]);
+    let submissions = (0..request_count).map(|_| {
+        let request = signer.sign_request(operations.clone(), DEFAULT_EXPIRY).unwrap();
+        client.submit_request(request, Duration::from_secs(5))
+    });
+    futures_util::future::join_all(submissions).await;
+    let submissions = &ledger.records.lock().submissions;
+    let bodies: HashSet<_> = submissions.iter().map(|(.., body)| body).collect();
+    // The last request may exceed the window.
+    let max_count = SendWindow::new(&client).get_size().div_ceil(operations.len());
+    assert!(
+        bodies.len() <= max_count,
+        "{} requests were sent, expected at most {max_count}",
+        bodies.len()
+    );
 }
