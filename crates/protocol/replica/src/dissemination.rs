@@ -36,6 +36,8 @@ const RELAY_BYTES_PER_SECOND: u64 = 80_000_000;
 const MAX_INLINE_BYTES: usize = 256 << 10;
 /// In a larger committee, each peer's part of that fits its budget until gossip has spread the term.
 const MAX_ANNOUNCING_SIZE: usize = 128;
+/// A replica that a state sync has built starts with a certified height that is up to this much too low.
+const MAX_BOOTING_DISTANCE: u64 = 16 * MAX_UNFINALIZED_BATCHES;
 
 pub struct Dissemination {
     broadcaster: Broadcaster,
@@ -128,18 +130,26 @@ impl Dissemination {
         if is_recent { Redundancy::Full } else { Redundancy::Low }
     }
 
-    /// Returns whether the message is one that an honest peer of this term would send.
+    /// Returns whether the message is one that an honest peer of this term would send. While
+    /// `is_booting`, the certified height is not yet confirmed by the peers' reports.
     pub fn handle_broadcast(
         &mut self,
         view: &View,
         from: ValidatorIndex,
         message: BroadcastMessage,
+        is_booting: bool,
         outbox: &mut Outbox,
     ) -> bool {
         let (origin, owner) = (message.origin(from), message.get_owner(from));
         let is_admissible = owner == view.get_leader() && is_current(view, message.topic());
+        // Of the discarded messages, only shards are sampled for forgeries.
+        let is_early = is_booting
+            && matches!(message, BroadcastMessage::Shard(_))
+            && owner == view.get_leader()
+            && is_within(view, message.topic(), MAX_BOOTING_DISTANCE);
         // A ban is local, so an honest relay may not share it.
-        let is_expected = is_admissible && self.broadcaster.record_sender(from, message.topic());
+        let is_expected =
+            (is_admissible || is_early) && self.broadcaster.record_sender(from, message.topic());
         if is_admissible && !view.peers.is_banned(origin) && !view.peers.is_banned(owner) {
             if message.topic().redundancy == Redundancy::Full {
                 self.loss_ms = Some(view.now.monotonic_ms);
@@ -389,6 +399,11 @@ fn decode_payload<T: borsh::BorshDeserialize + 'static>(
 /// The range of heights is twice as wide as that of `relay_shard`, so that a relay whose certified
 /// height differs from the receiver's is not charged.
 fn is_current(view: &View, topic: Topic) -> bool {
+    is_within(view, topic, 2 * MAX_UNFINALIZED_BATCHES)
+}
+
+/// Whether `topic` is of the current term, and at most `max_distance` from the certified height.
+fn is_within(view: &View, topic: Topic, max_distance: u64) -> bool {
     let distance = topic.height.0.abs_diff(view.certificates.get_certified_height().0);
-    topic.term == view.consensus.get_term() && distance <= 2 * MAX_UNFINALIZED_BATCHES
+    topic.term == view.consensus.get_term() && distance <= max_distance
 }

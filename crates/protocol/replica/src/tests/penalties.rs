@@ -1,9 +1,11 @@
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use silverbrook_broadcast::{BroadcastOutput, Broadcaster, PayloadKind, Redundancy, Topic};
 use silverbrook_mempool::ReportId;
 use silverbrook_simulator::mocks::{MockProofSystem, MockSigner, create_members};
 use silverbrook_simulator::{Circuit, ProverModel};
-use silverbrook_types::{ChangeError, Epoch, FinalityCertificate, MemberIndex};
+use silverbrook_types::{ChangeError, Epoch, FinalityCertificate, MemberIndex, Term};
 
 use super::*;
 use crate::job::{JobResult, Verdict};
@@ -84,6 +86,56 @@ fn b4_messages_that_waited_for_their_epoch_are_free() {
         *replica = replica.start_next_epoch(now, create_context(), Default::default()).unwrap();
     });
     assert!(!is_muted);
+}
+
+/// Whether a new replica at height 0 mutes a relay that passes on its shard of a large batch of each of `heights`.
+fn is_relay_muted(heights: impl Iterator<Item = u64>) -> bool {
+    let (committee, now) = (create_committee(31), create_time(0));
+    let (index, members) = (ValidatorIndex(2), create_members(&committee, Arc::default()));
+    let signer = Arc::new(MockSigner { index, meter: Arc::default() });
+    let context =
+        Context { committee: committee.clone(), members, index, signer, ..create_context() };
+    let mut replica =
+        Replica::new(context, Default::default(), Default::default(), 0, now).unwrap();
+    let (leader, relay) = (replica.get_leader(), PEER);
+    let [mut origin, mut relay_broadcaster] = [leader, relay].map(|index| {
+        let signer = Arc::new(MockSigner { index, meter: Arc::default() });
+        Broadcaster::new(committee.clone(), index, signer, 0)
+    });
+    let take_messages = |broadcaster: &mut Broadcaster, receiver| -> Vec<_> {
+        let outputs = std::iter::from_fn(|| broadcaster.poll_output());
+        let select_message = |output| match output {
+            BroadcastOutput::Send { to, message } if to.contains(&receiver) => Some(message),
+            _ => None,
+        };
+        outputs.filter_map(select_message).collect()
+    };
+    let (peers, mut messages) = (Vec::from_iter(committee.validators()), BTreeMap::new());
+    for height in heights.map(Height) {
+        let shards = messages.entry(height).or_insert_with(|| {
+            let (kind, redundancy) = (PayloadKind::Batch, Redundancy::Full);
+            origin.broadcast(
+                Topic { term: Term(0), height, kind, redundancy },
+                &[7; 1_000_000],
+                &peers,
+            );
+            for message in take_messages(&mut origin, relay) {
+                relay_broadcaster.handle_message(leader, message);
+            }
+            take_messages(&mut relay_broadcaster, index)
+        });
+        assert_eq!(shards.len(), 1);
+        replica.handle_message(now, relay, Message::Broadcast(shards[0].clone()));
+    }
+    std::iter::from_fn(|| replica.poll_output()).any(|output| matches!(output, Output::Mute { .. }))
+}
+
+/// After a state sync, the shards that have waited for the new replica precede its first certificate.
+#[test]
+fn b4_first_shards_of_later_heights_are_free_until_a_replica_knows_the_certified_height() {
+    assert!(!is_relay_muted(300..364));
+    assert!(is_relay_muted(std::iter::repeat_n(300, 64)));
+    assert!(is_relay_muted(2000..2064));
 }
 
 #[test]
