@@ -14,24 +14,34 @@ The circuit numbers accounts in order, and nobody knows how many the lost height
 | Validators open the numbers in the first batch | Rejected: every reader of a batch assumes one outcome for each signed operation |
 | The restart retires a range, voters deny transfers to it, and the next opener skips it | Kept. Voters need only the range, so the rule follows from the chain |
 
-The range covers 1,000 numbers beyond all that the proposer knows of, and an approver refuses one that ends below an account that its profile has opened. The proposal proves where it starts,
-so a proposer cannot retire a live account. **Cost:** the first opener spends that much of its quota, reads the table of accounts, sends four more requests, and owns that many empty accounts. Members that skip at once open up to 250 more each.
-At first a member with a small quota spent all of it, and got no account. It is now refused until another has skipped the range.
+The proposal proves where the range starts, so a proposer cannot retire a live account. An approver refuses a range that ends below an account that its profile has opened or paid.
 
-### Why the range is still a margin
+### The size of the range
 
 Take two disasters that leave the same disks, backups and profiles: in one the lost heights opened nothing, and in the other `k` accounts. The circuit gives the next opener the next number, and a payment names only a number.
-So a restart is safe only if it retires every `k` that the rules allow, or payments name more. A second look found no such rule whose cost is below that of the bug. Only the first row was run.
+So a restart is safe only if it retires every `k` that the rules allow, or payments name more.
 
 | Option | Verdict |
 | --- | --- |
-| Retire the sum of the remaining quotas | Sound unless a lost seal raised one, and `propose` now prints it. Not the default: it exceeds each member's quota, so nobody opens an account before a further change by the quorum. With 4 members that was 40,000 numbers, which took 125 s to open on a busy machine. At the defaults for 400 members it is 40 million accounts, 2.5 GB on each validator |
-| A rule limits openings to a burst and a rate, and the restart retires what the lost time allows | At one opening a second, a member needs 28 hours for its default quota, and a restart from a backup of yesterday retires 86,400 numbers. Voters know no quota, so they would count attempts, and a member without quota could use up everybody's rate. A rate for each member multiplies the range by 400. Ledgers under rules versions 1 and 2 would still need the margin |
+| A margin of 1,000 beyond the evidence | Built first. A member that opens more and is absent, or has lost its profile, loses payments to a stranger |
+| The sum of the remaining quotas, which the opener pays from its own | Built second. It exceeds each member's quota, so nobody opens an account before a further change by the quorum. With 4 members that was 40,000 numbers, which took 125 s to open on a busy machine. Circuit 1 has only this |
+| The same sum, opened without a quota | Kept |
+| A rule limits openings to a burst and a rate, and the restart retires what the lost time allows | At one opening a second, a member needs 28 hours for its default quota, and a restart from a backup of yesterday retires 86,400 numbers. Voters know no quota, so they would count attempts, and a member without quota could use up everybody's rate |
 | A ceiling that only a quorum raises, which its approvers record | Sound, but it is a second quota, with a change by 267 members for each block of accounts |
 | Each validator records the count outside `data_dir` before it votes | The supplied unit lets a validator write nowhere else, and a lost host loses that file too |
 | New accounts get public numbers that differ from their index | Every reader uses one number for both, and four spare bits cannot keep unknown branches apart |
 
-What was built narrows two cases. A profile records the accounts that it has paid too, so the payer who would repeat a call objects to the range. And the proposer's record of its approved restarts now moves the range above that of a discarded restart, without a profile.
+Circuit 2 can set a quota in any batch, but only to an absolute value, and voters know no quota. So the restart lists the quotas, and its proof shows them. No quota changes unseen until the range is full, because every other opening is denied meanwhile.
+A batch in which a member opens `n` retired numbers first sets its quota to the listed one plus `n`. The grant table counts the unopened numbers, so every voter denies the openings beyond them, and members that skip at once waste no quota.
+
+Giving every member the range as extra quota was rejected: nothing would take it back, and the next restart's range would be that much larger. Opening the range in the first batches was rejected too, since a ledger that opens no account would pay for it.
+
+Two readers assumed that only a seal sets a quota. The rewind to past balances now leaves these accounts out of the quotas. The replay of an audit applied a batch's quota changes after its operations, and the first end-to-end test caught that.
+
+**Cost.** The first opener after a restart waits for the range, and owns that many empty accounts. Each takes up to 64 bytes on every validator. At the defaults, 400 members may open 40 million accounts, which would take 2.5 GB.
+So above 2 million, `propose` has no default, and the members must count their accounts. A lost seal that raised a quota counts only if the proposer has a record of it.
+
+The proposer's record of its installed restarts moves the range above that of a discarded restart, without a profile. It was first written at the approval, so that an abandoned restart with a huge count raised every later range.
 
 ### Member indexes
 
@@ -39,10 +49,13 @@ An index is not retired, because the state root commits to the number of members
 and refuses to give it to another name on a later timeline. Two quorums share f + 1 members, so no surviving `data_dir` or profile is needed. The change file carries the index and the timeline, because an offline approver has no chain.
 **Cost:** an admission that was approved and abandoned before a restart needs `--reuse-index` after it. Approvers that have lost the file, or whose key is on a read-only medium, cannot object.
 
+No rule helps those approvers. One whose key comes from a backup of the launch has the same files whether or not it has approved an admission since. Nor does the ledger bound the admissions, as quotas bound the accounts, except by its 1,024 indexes.
+So a safe default would refuse the first admission after every such restart until its proposer gives `--reuse-index`. That was not built, because it only moves the question to the person who already has to admit members in their earlier order.
+
 ### Grant ids
 
-An id came from the request's signing digest, so a repeated key created a grant that the repeated end no longer named. It now comes from the call's key and the terms.
-An owner can get one id twice only with the same key, account, grantee, expiry and lock.
+An id came from the request's signing digest, so a repeated key created a grant that the repeated end no longer named. It now comes from the call's key, account, grantee and lock.
+An owner can get one id twice only by using one key twice. The expiry was part of it at first, but a repair of the time changes its timestamp.
 
 That missed a creation that had renewed a grant: its repeat finds none, because the restart has ended it or it has expired, and gets an id that the repeated end does not name. Only the last row was built.
 
@@ -54,7 +67,7 @@ That missed a creation that had renewed a grant: its repeat finds none, because 
 | The id holds the account and the grantee. After a restart that may discard heights, the end of an id that is not live applies to their unlocked grant | Kept. It needs no state, and only removes authority that the signer may remove |
 
 **Cost:** on such a ledger, a late end under a new key ends the later mandate instead of getting `no_grant`. An id shows its account and grantee, also in a quorum's `--end-grant`, and has 8 bytes of digest instead of 14.
-[Three cases stay open](bugs/restart-repeat-of-renewal-revives-mandate.md).
+The writer's key cache [covers the other cases](bugs/restart-repeat-of-renewal-revives-mandate.md).
 
 ## Grants in a restart
 

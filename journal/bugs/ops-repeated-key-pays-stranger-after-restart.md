@@ -6,4 +6,6 @@
 
 **Fix.** The restart [retires those numbers](../rules-version-3.md), and the ledger denies every transfer to them.
 
-**Test.** `payment_to_a_discarded_account_reaches_no_new_owner`.
+The range was first a margin of 1,000, so a later number that no approver knew still got a new owner. It now covers all that the quotas allowed.
+
+**Tests.** `payment_to_a_discarded_account_reaches_no_new_owner`, `payment_to_a_discarded_account_that_no_approver_knows_reaches_no_new_owner`.

@@ -8,4 +8,4 @@ Separately, a range above every quota refused each opening with advice to wait f
 **Fix.** The required end is at most `MAX_ACCOUNTS`. The model has a margin of 1 again, sometimes retires all numbers, and proposes again with the count that a refusal names. It reports a second refusal of that count.
 A refused opening names the `--set-quota` that it needs.
 
-**Tests.** `restart_keeps_or_names_every_known_height_and_revives_no_retired_key`, `refusal_names_the_quota_that_opens_a_range_above_every_quota`.
+**Tests.** `restart_keeps_or_names_every_known_height_and_revives_no_retired_key`, `refusal_on_circuit_1_names_the_quota_that_opens_a_range_above_every_quota`.

@@ -9,10 +9,17 @@
 **Test.** `repeated_keys_end_a_mandate_that_a_discarded_creation_had_renewed`, and `end_of_an_earlier_id_applies_only_after_a_restart_to_a_mandate_of_the_same_parties`.
 `repeat_of_applied_calls_leaves_no_mandate_beyond_the_original` repeats every suffix of each sequence of up to five applied creations, renewals and ends on one account.
 
-**Open.** Each of these has a known failure. The ledger has no record of the discarded heights, so it cannot tell a repeated key from a new one.
+**The other cases.** That rule missed a creation that gave a lock, one whose id was from rules version 2, and one that had been rejected.
 
-| Case | Why it stays | Test |
-| --- | --- | --- |
-| The repeated creation is a lock | The same rule would let a grantee's late end free later collateral, which cannot be undone. The grantee gets `no_grant`, and can end the new id | `repeated_end_applies_to_a_lock_that_a_discarded_creation_had_renewed` |
-| The renewed mandate is from rules version 2 | Its id holds no account. The table would have to keep the ids of ended grants, which was not tried | `repeated_end_applies_to_a_renewed_mandate_of_rules_version_2` |
-| The creation was rejected, and now applies | It equals a new creation, which has to apply, as a rejected transfer may | `repeat_of_a_rejected_creation_creates_no_grant` |
+| Option | Verdict |
+| --- | --- |
+| The rule covers locks too | Rejected: a grantee's late end would free later collateral, which cannot be undone |
+| The restart suspends a mandate instead of removing it, so that the repeats meet the same table | Rejected: owner and grantee repeat on their own. Whether the grantee's end came before or after the owner's lock, the ledger gets the same two calls, and one of the two histories ends with a lock |
+| The key cache keeps each discarded result that may be of a grant, and the writer does not send a repeat that would change it | Built, for gateways and commands alike |
+
+A repeat is sent if it gets its id back, if that id is live, or if the rule above covers it. **Cost:** a grant that rules version 2 created in the lost heights needs a new key, and would have got a new id anyway.
+
+**Tests.** `repeat_of_a_creation_that_renewed_gives_a_lock_only_under_its_earlier_id`, `repeat_of_a_creation_that_renewed_a_mandate_of_rules_version_2_is_refused`, `gateway_refuses_the_repeat_of_a_rejected_creation`.
+
+**Limit.** A host without that cache sends the repeat. `histories_with_and_without_a_last_lock_have_the_same_repeats` shows that the ledger cannot decide it for a lock or a rejection.
+For a mandate of rules version 2 it could, if the table kept the ids of ended grants. `repeated_end_applies_to_a_renewed_mandate_of_rules_version_2` stays a known failure.

@@ -8,4 +8,4 @@
 
 **Tests.** `approver_of_a_restart_remembers_the_admission_that_it_discards`, `discarded_index_is_not_reused_by_a_proposer_without_its_record`.
 
-**Open** for an approver that has lost that record. Marked test: `discarded_index_is_not_reused_by_an_approver_that_has_lost_its_record`.
+**Open** for an approver that has lost that record, which [looks like one that approved nothing](../rules-version-3.md#member-indexes). Marked test: `discarded_index_is_not_reused_by_an_approver_that_has_lost_its_record`.

@@ -4,6 +4,6 @@
 
 **Cause.** The client opened the retired numbers without comparing them with its quota.
 
-**Fix.** It reads both from the verified table of accounts, and refuses without sending anything if the quota is too small. By default a restart retires at most half of the greatest quota, so some member can skip the range.
+**Fix.** From rules version 3 on, retired numbers [use no quota](../rules-version-3.md#the-size-of-the-range). On circuit 1, the client reads both from the verified table of accounts, and refuses without sending anything if the quota is too small.
 
-**Test.** `member_with_a_small_quota_opens_an_account_after_a_restart`.
+**Test.** `retired_numbers_use_no_quota_and_keep_past_balances_readable`.

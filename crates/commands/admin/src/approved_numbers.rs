@@ -21,8 +21,11 @@ pub(crate) struct NewIndexes {
     first_index: u16,
     /// The text of the ledger's [`Timeline`](silverbrook_types::Timeline).
     timeline: String,
-    /// Whether the proposer gave `--reuse-index`, or has the discarded seals that gave these members these indexes.
+    /// Whether the proposer gave `--reuse-index`.
     pub allows_reuse: bool,
+    /// By the proposer's seals. No other approval of their indexes took effect on their timelines.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    discarded_admissions: Vec<Admission>,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -31,25 +34,31 @@ pub(crate) struct ApprovedNumbers {
     format_version: FormatVersion,
     admissions: Vec<Admission>,
     /// The greatest [`count_used_numbers`](silverbrook_types::EpochDescriptor::count_used_numbers) after
-    /// an approved restart.
+    /// an installed restart.
     pub account_count: u32,
 }
 
 #[derive(PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
-struct Admission {
-    index: MemberIndex,
-    name: String,
-    timeline: String,
+pub(crate) struct Admission {
+    pub index: MemberIndex,
+    pub name: String,
+    pub timeline: String,
 }
 
 impl NewIndexes {
     /// `None` unless `actions` admit a member after `latest`.
-    pub fn new(latest: &EpochState, actions: &[Action], allows_reuse: bool) -> Option<Self> {
+    pub fn new(
+        latest: &EpochState,
+        actions: &[Action],
+        allows_reuse: bool,
+        discarded_admissions: Vec<Admission>,
+    ) -> Option<Self> {
         actions.iter().any(|action| matches!(action, Action::AddMember(_))).then(|| Self {
             first_index: latest.descriptor.members.len() as u16,
             timeline: latest.timeline.to_string(),
             allows_reuse,
+            discarded_admissions,
         })
     }
 }
@@ -66,10 +75,17 @@ impl ApprovedNumbers {
 
     /// Fails if `change` gives a member an index that this member has approved for another before a restart.
     pub fn check_admissions(&self, change: &ChangeFile) -> Result<(), InputError> {
-        let allows_reuse = change.new_indexes.as_ref().is_some_and(|indexes| indexes.allows_reuse);
-        for new in list_admissions(change).iter().filter(|_| !allows_reuse) {
-            let earlier = (self.admissions.iter())
-                .filter(|known| known.index == new.index && known.timeline != new.timeline);
+        let Some(indexes) = change.new_indexes.as_ref().filter(|it| !it.allows_reuse) else {
+            return Ok(());
+        };
+        let is_settled = |known: &Admission| {
+            let mut applied = indexes.discarded_admissions.iter();
+            applied.any(|it| it.index == known.index && it.timeline == known.timeline)
+        };
+        for new in list_admissions(change) {
+            let earlier = (self.admissions.iter()).filter(|known| {
+                known.index == new.index && known.timeline != new.timeline && !is_settled(known)
+            });
             match &earlier.map(|known| &known.name).unique().collect_vec()[..] {
                 [] => {}
                 [earlier] => check_same_member(new.index, &new.name, earlier)?,

@@ -175,6 +175,9 @@ fn describe_action(
              approve pays again only after it has replaced its transfer key.",
             end.0.saturating_sub(start.0)
         ),
+        Action::WaiveQuotas { .. } => {
+            "The next member that opens an account first opens the retired numbers, without using its quota.".to_owned()
+        }
         Action::Restart { height, header_digest, time_repair } => format!(
             "Restart the halted ledger after height {height}, whose header is {header_digest}. Any \
              transfer that was saved at a greater height is lost.{}",

@@ -114,8 +114,9 @@ impl ProposeArguments {
         let actions = self.actions.list_actions()?;
         let session = self.ledger.open_session()?;
         let latest = session.fetch_latest_epoch();
-        let allows_reuse = self.reuse_index || check_new_indexes(&session, &actions)?;
-        let new_indexes = NewIndexes::new(&latest, &actions, allows_reuse);
+        let discarded =
+            if self.reuse_index { Vec::new() } else { check_new_indexes(&session, &actions)? };
+        let new_indexes = NewIndexes::new(&latest, &actions, self.reuse_index, discarded);
         let change = ChangeFile::new(&latest, Authority::Quorum, actions, self.validity)?;
         let change = ChangeFile { new_indexes, ..change };
         let members = latest.descriptor.iterate_members().filter(|_| change.new_indexes.is_some());

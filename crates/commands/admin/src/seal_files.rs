@@ -13,7 +13,7 @@ use silverbrook_types::{
     Action, BinaryFormat, CertifiedSeal, ChangeProposal, Epoch, EpochHistory, MemberIndex,
 };
 
-use crate::approved_numbers::check_same_member;
+use crate::approved_numbers::{Admission, check_same_member};
 use crate::submission::AppliedChange;
 
 /// Holds a vector of chains from genesis. There are several only after a restart has discarded a seal.
@@ -60,9 +60,12 @@ pub(crate) fn record_chain(directory: &Path, epochs: &EpochHistory) {
 }
 
 /// Fails if `actions` give an index to a new member that a discarded admission had given to another. A
-/// repeated grant to that index would reach the wrong member. Returns whether each had its index before.
-pub(crate) fn check_new_indexes(session: &Session, actions: &[Action]) -> Result<bool, InputError> {
-    let mut are_readmitted = true;
+/// repeated grant to that index would reach the wrong member. Returns the discarded admissions of these members.
+pub(crate) fn check_new_indexes(
+    session: &Session,
+    actions: &[Action],
+) -> Result<Vec<Admission>, InputError> {
+    let mut admissions = Vec::new();
     let epochs = session.client.epochs();
     let new_members = actions.iter().filter_map(|action| match action {
         Action::AddMember(member) => Some(&member.name),
@@ -85,10 +88,18 @@ pub(crate) fn check_new_indexes(session: &Session, actions: &[Action]) -> Result
             let earlier = latest.descriptor.get_member(member).map_or(name, |record| &record.name);
             check_same_member(member, name, earlier)?;
         }
-        are_readmitted &=
-            chains.iter().any(|chain| chain.get_latest().descriptor.members.len() > index);
+        for chain in &chains {
+            let mut states = (0..).map_while(|epoch| chain.get_epoch(Epoch(epoch)).ok());
+            let first = states.find(|state| state.descriptor.members.len() > index);
+            let timeline = first.map(|state| state.timeline.to_string());
+            admissions.extend(timeline.map(|timeline| Admission {
+                index: member,
+                name: name.clone(),
+                timeline,
+            }));
+        }
     }
-    Ok(are_readmitted)
+    Ok(admissions)
 }
 
 /// The records and epoch caches in `directories`. `ledger` is any chain of the ledger.

@@ -65,7 +65,9 @@ impl<'a> ArchiveReplay<'a> {
         let mut snapshot = Snapshot { height, accounts, quotas, grants: Default::default() };
         let has_exact_quotas = Cell::new(true);
         if !is_from_genesis {
+            let waived = snapshot.list_waived_accounts(session.client.epochs());
             snapshot.undo_batches(series.read_batches())?;
+            snapshot.undo_waivers(&waived);
             // The accounts that were opened before the archives cannot be counted.
             let count_opened = |_| {
                 has_exact_quotas.set(false);

@@ -95,6 +95,10 @@ pub struct OperationRecord {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<String>)]
     pub grant_id: Option<GrantId>,
+    /// Present if an end names an earlier grant than `grant_id`, which it has ended after a restart.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>)]
+    pub requested_grant_id: Option<GrantId>,
     /// Present if the operation creates or renews a grant, whatever its status.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub terms: Option<TermFields>,
@@ -270,7 +274,10 @@ impl OperationRecord {
                     None => Operation::CreateGrant { terms, reference },
                 }
             }
-            (None, None) => self.grant_id.map_or(Operation::OpenAccount, Operation::EndGrant),
+            (None, None) => self
+                .requested_grant_id
+                .or(self.grant_id)
+                .map_or(Operation::OpenAccount, Operation::EndGrant),
         })
     }
 }

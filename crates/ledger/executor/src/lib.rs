@@ -109,6 +109,14 @@ pub fn compute_outcomes(
     rules::evaluate_batch(state.accounts(), state.quotas(), operations)
 }
 
+/// [`compute_outcomes`] for a batch that may also set quotas.
+pub fn compute_batch_outcomes(
+    state: &State,
+    input: &BatchInput,
+) -> Result<Vec<RowOutcome>, ExecutionError> {
+    evaluate_input(state.accounts(), state.quotas(), input)
+}
+
 fn evaluate_input(
     accounts: &[Account],
     quotas: &[u32],

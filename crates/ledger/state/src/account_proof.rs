@@ -8,8 +8,11 @@ use silverbrook_types::limits::MAX_ACCOUNTS;
 use silverbrook_types::{Account, AccountId, StateRoot};
 
 use crate::layout::{
-    ACCOUNT_ROOT_LEVEL, SLOTS_PER_LEAF, STATE_ROOT_LEVEL, Slot, encode_leaf, hash_pair,
+    ACCOUNT_ROOT_LEVEL, COUNT_NODE_LEVEL, SLOTS_PER_LEAF, STATE_ROOT_LEVEL, Slot, encode_leaf,
+    hash_pair,
 };
+use crate::state::hash_state_root;
+use crate::tree::Tree;
 use crate::{AccountProofError, State};
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -61,6 +64,22 @@ impl AccountProof {
         id: AccountId,
     ) -> Result<RootPreimage, AccountProofError> {
         self.compute_preimage(id, ACCOUNT_ROOT_LEVEL)
+    }
+
+    /// Whether the state with `state_root`, which has this proof of `id`, has `account_count` accounts and
+    /// the remaining `quotas`. A root does not fix the number of trailing zero quotas.
+    pub fn has_quotas(
+        &self,
+        (state_root, id): (StateRoot, AccountId),
+        account_count: u32,
+        quotas: &[u32],
+    ) -> bool {
+        let compute_root = || {
+            let RootPreimage([account_root, _]) = self.compute_root_preimage(id).ok()?;
+            let quota_root = Tree::new(quotas.to_vec(), COUNT_NODE_LEVEL).get_root();
+            Some(hash_state_root(decode_state_root(&account_root).ok()?, quota_root, account_count))
+        };
+        compute_root() == Some(state_root)
     }
 
     fn compute_preimage(

@@ -350,6 +350,10 @@ fn hash_quotas_and_count(quota_root: Digest, account_count: u32) -> Digest {
     hash_pair([quota_root, encode_account_count(Val::from_u32(account_count))])
 }
 
-fn hash_state_root(account_root: Digest, quota_root: Digest, account_count: u32) -> StateRoot {
+pub(crate) fn hash_state_root(
+    account_root: Digest,
+    quota_root: Digest,
+    account_count: u32,
+) -> StateRoot {
     encode_state_root(hash_pair([account_root, hash_quotas_and_count(quota_root, account_count)]))
 }

@@ -10,8 +10,8 @@ use crate::limits::{MAX_BATCH_EXTENSION_BYTES, MAX_BATCH_OPERATIONS};
 use crate::request::verify_signatures;
 use crate::{
     BatchSalt, Digest, GrantDecisions, Height, LaneKey, MemberOperation, MemberRegistry, Operation,
-    Outcome, Request, RequestError, RequestKey, RowOutcome, RulesError, Seal, SealError,
-    SignedRequest, TaggedField, TaggedList, Verdict, deserialize_requests, read_vector,
+    Outcome, QuotaChange, Request, RequestError, RequestKey, RowOutcome, RulesError, Seal,
+    SealError, SignedRequest, TaggedField, TaggedList, Verdict, deserialize_requests, read_vector,
 };
 
 /// Stands before the request count of a batch with a seal, and is followed by the seal.
@@ -140,6 +140,16 @@ impl Batch {
         self.get_grant_decisions().map_or(&[], |decisions| &decisions.verdicts)
     }
 
+    /// What the batch's proof applies to the quotas before its first operation, in order.
+    pub(crate) fn list_quota_changes(&self) -> Vec<QuotaChange> {
+        match &self.seal {
+            Some(seal) => seal.list_quota_changes(),
+            None => (self.get_grant_decisions().iter())
+                .flat_map(|decisions| decisions.waived_openings.iter().map(|it| it.change))
+                .collect(),
+        }
+    }
+
     pub(crate) fn encode_request_count(&self) -> u32 {
         self.requests.len() as u32 | if self.fields.is_empty() { 0 } else { BATCH_FIELDS_MARKER }
     }
@@ -165,7 +175,7 @@ impl Batch {
                 let operation = if is_placeholder { &Operation::PLACEHOLDER } else { operation };
                 let mut row = operation.create_row(request.key.member);
                 if let Some(Verdict::Denied(_)) = verdict {
-                    row.deny_transfer();
+                    row.deny_operation();
                 }
                 rows.push(row);
             }
@@ -206,8 +216,15 @@ impl Batch {
                 .ok_or(SealError::Form)?;
             seal.check_form(members.epoch(), members.member_count())?;
         }
-        let row_count =
-            self.count_operations() + self.get_salt().map_or(0, |_| BatchSalt::ROW_COUNT);
+        let waived = self.get_grant_decisions().map_or(&[][..], |it| &it.waived_openings);
+        if waived.iter().any(|openings| {
+            members.quota_waivers.ranges.is_empty()
+                || openings.change.check(members.member_count()).is_err()
+        }) {
+            return Err(BatchError::Verdicts);
+        }
+        let salt_row_count = self.get_salt().map_or(0, |_| BatchSalt::ROW_COUNT);
+        let row_count = waived.len() + self.count_operations() + salt_row_count;
         if row_count > MAX_BATCH_OPERATIONS {
             return Err(BatchError::OperationCount(row_count));
         }

@@ -141,6 +141,8 @@ impl RequestScheme for EpochKeys {
             if change.proposal.find_restart().is_some()
                 || change.proposal.find_restart_time_ms().is_some()
                 || change.proposal.keeps_membership()
+                || change.proposal.find_retired_accounts().is_some()
+                || change.proposal.find_waived_quotas().is_some()
                 || !change.proposal.list_certified_headers().is_empty()
             {
                 return Err(ChangeError::Restart);

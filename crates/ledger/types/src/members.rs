@@ -7,9 +7,9 @@ use crate::keys::EpochKeys;
 use crate::limits::{MIN_EPOCH_MS, RULES_VERSION};
 use crate::{
     AccountId, AccountRange, Action, ApprovedChange, CertifiedSeal, ChangeError, Epoch,
-    EpochDescriptor, FinalityHeader, GenesisDescriptor, GenesisRoot, Height, LedgerId, MemberIndex,
-    Request, RequestError, RequestScheme, RestartEffects, Rules, RulesError, Seal, SealError,
-    TimelineId, ValidatorIndex,
+    EpochDescriptor, FinalityHeader, GenesisDescriptor, GenesisRoot, GrantId, Height, LedgerId,
+    MemberIndex, QuotaWaivers, Request, RequestError, RequestScheme, RestartEffects, Rules,
+    RulesError, Seal, SealError, TimelineId, ValidatorIndex,
 };
 
 /// Cheap to clone.
@@ -25,6 +25,9 @@ pub struct MemberRegistry {
     pub(crate) rules_version: u16,
     pub(crate) timeline_id: Option<TimelineId>,
     retired_accounts: Arc<[AccountRange]>,
+    pub(crate) quota_waivers: Arc<QuotaWaivers>,
+    /// See [`Self::is_ended_by_kept_seal`].
+    ended_grants: Arc<BTreeSet<GrantId>>,
     /// See [`Self::check_key_is_confirmed`].
     unconfirmed_members: Arc<BTreeSet<MemberIndex>>,
     /// With the first height of the epoch, if that follows a restart.
@@ -56,6 +59,8 @@ impl MemberRegistry {
             rules_version: RULES_VERSION,
             timeline_id: None,
             retired_accounts: Arc::default(),
+            quota_waivers: Arc::default(),
+            ended_grants: Arc::default(),
             unconfirmed_members: Arc::default(),
             restart_effects: None,
             scheme,
@@ -92,6 +97,7 @@ impl MemberRegistry {
     ) {
         self.rules_version = next.rules_version;
         self.retired_accounts = next.retired_accounts[..].into();
+        self.quota_waivers = next.quota_waivers.clone();
         self.update_unconfirmed_members(&link.seal);
         let height = link.header().height.next();
         if link.seal.find_restart().is_some()
@@ -103,6 +109,11 @@ impl MemberRegistry {
             });
             effects.add_seal(link);
             effects.clock = next.clock.clone();
+            if next.quota_waivers.ranges.len() > previous.quota_waivers.ranges.len() {
+                effects.unopened_count =
+                    next.quota_waivers.ranges.last().map(AccountRange::count_accounts);
+            }
+            Arc::make_mut(&mut self.ended_grants).extend(&effects.ended_grants);
             self.restart_effects = Some((height, Arc::new(effects)));
         }
     }
@@ -134,6 +145,12 @@ impl MemberRegistry {
 
     pub(crate) fn get_restart_effects(&self, height: Height) -> Option<&RestartEffects> {
         self.restart_effects.as_ref().filter(|entry| entry.0 == height).map(|entry| &*entry.1)
+    }
+
+    /// Whether a quorum has ended the grant in heights that a restart has discarded. A repeat of its creation
+    /// would give it that id again.
+    pub fn is_ended_by_kept_seal(&self, grant_id: GrantId) -> bool {
+        self.ended_grants.contains(&grant_id)
     }
 
     pub(crate) fn has_retired_accounts(&self) -> bool {

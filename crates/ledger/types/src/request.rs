@@ -77,18 +77,22 @@ pub struct Request {
 pub enum RequestField {
     /// The timeline of the request's `checked_height`. See [`MemberRegistry::get_timeline_id`].
     Timeline(TimelineId),
+    /// The request's openings get only retired account numbers, and use no quota.
+    SkipRetiredAccounts,
 }
 
 impl TaggedField for RequestField {
     fn get_tag(&self) -> u8 {
         match self {
             Self::Timeline(_) => 0,
+            Self::SkipRetiredAccounts => 1,
         }
     }
 
     fn get_rules_version(&self) -> u16 {
         match self {
             Self::Timeline(_) => 2,
+            Self::SkipRetiredAccounts => 3,
         }
     }
 }
@@ -189,7 +193,14 @@ impl Request {
     }
 
     pub fn get_timeline_id(&self) -> Option<TimelineId> {
-        self.fields.iter().map(|&RequestField::Timeline(id)| id).next()
+        self.fields.iter().find_map(|field| match *field {
+            RequestField::Timeline(id) => Some(id),
+            RequestField::SkipRetiredAccounts => None,
+        })
+    }
+
+    pub(crate) fn skips_retired_accounts(&self) -> bool {
+        self.fields.iter().any(|field| *field == RequestField::SkipRetiredAccounts)
     }
 
     /// Names the timeline of `members`, if the request needs that. Its keys must have been checked on

@@ -57,12 +57,14 @@ impl Transfer {
 }
 
 impl MemberOperation {
-    /// Makes a transfer `invalid`, which also fails its linked group. The row then names a member
+    /// Makes the row `invalid`, which also fails its linked group. The row then names a member
     /// that every ledger has.
-    pub(crate) fn deny_transfer(&mut self) {
-        if let RowOperation::Transfer(transfer) = &mut self.operation {
-            (self.member, transfer.amount) = (MemberIndex(0), Amount(0));
-        }
+    pub(crate) fn deny_operation(&mut self) {
+        self.member = MemberIndex(0);
+        self.operation = RowOperation::Transfer(match self.operation {
+            RowOperation::Transfer(transfer) => Transfer { amount: Amount(0), ..transfer },
+            RowOperation::OpenAccount => Transfer::PLACEHOLDER,
+        });
     }
 }
 

@@ -50,7 +50,7 @@ impl Batch {
         let seal = self.seal.as_deref();
         BatchInput {
             new_member_count: seal.map_or(0, |seal| seal.count_new_members()),
-            quota_changes: seal.map(|seal| seal.list_quota_changes()).unwrap_or_default(),
+            quota_changes: self.list_quota_changes(),
             operations: self.collect_operations(),
             salt: self.get_salt(),
         }

@@ -8,7 +8,7 @@ mod checkpoint;
 use rayon::prelude::*;
 use silverbrook_circuit2::compute_leaf;
 use silverbrook_circuit2::history::append_leaf;
-use silverbrook_executor::{ExecutionError, compute_outcomes};
+use silverbrook_executor::{ExecutionError, compute_batch_outcomes};
 use silverbrook_mempool::{KeyWindow, OrderedRequests};
 use silverbrook_state::State;
 use silverbrook_types::limits::KEY_WINDOW_MS;
@@ -412,7 +412,7 @@ fn check_parent(header: &FinalityHeader, parent: &FinalityHeader) -> Result<(), 
 
 fn execute_operations(state: &mut State, finalized: &FinalizedBatch) -> Result<(), RuleViolation> {
     let input = finalized.batch.collect_input();
-    let outcomes = finalized.outcomes.iter().zip(compute_outcomes(state, &input.operations)?);
+    let outcomes = finalized.outcomes.iter().zip(compute_batch_outcomes(state, &input)?);
     for (index, (&certified, replayed)) in outcomes.enumerate() {
         if certified != replayed {
             return Err(RuleViolation::Outcome { index, certified, replayed });

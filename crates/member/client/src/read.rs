@@ -11,7 +11,7 @@ use silverbrook_hedging::MIN_HEDGE_DELAY;
 use silverbrook_state::{AccountProof, State};
 use silverbrook_types::limits::MAX_ACCOUNTS;
 use silverbrook_types::{
-    Account, AccountId, FinalityCertificate, FinalityHeader, Height, ValidatorIndex,
+    Account, AccountId, AccountRange, FinalityCertificate, FinalityHeader, Height, ValidatorIndex,
 };
 use tokio::time::Instant;
 
@@ -151,6 +151,8 @@ impl Client {
         let seals = self.epochs().list_all_seals();
         let changes = seals.iter().flat_map(|link| link.seal.list_quota_changes());
         let quotas = changes.map(|change| change.quota).chain(self.genesis().get_quotas());
+        let waivers = &self.epochs().get_latest().descriptor.quota_waivers;
+        let quotas = quotas.chain(waivers.ranges.iter().map(AccountRange::count_accounts));
         let account_count = quotas.fold(self.genesis().account_count, u32::saturating_add);
         MAX_SMALL_BODY_BYTES + ENCODED_ACCOUNT_BYTES * account_count.min(MAX_ACCOUNTS) as usize
     }

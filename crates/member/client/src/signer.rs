@@ -5,8 +5,8 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use silverbrook_types::limits::{MAX_CLOCK_DRIFT_MS, MAX_EXPIRY_MS};
 use silverbrook_types::{
-    Call, FinalityHeader, Height, Lane, MemberIndex, Operation, Request, RequestError, RequestId,
-    RequestKey, Salt, SignedRequest, TransferKey,
+    Call, FinalityHeader, Height, Lane, MemberIndex, Operation, Request, RequestError,
+    RequestField, RequestId, RequestKey, Salt, SignedRequest, TransferKey,
 };
 
 use crate::{Client, ClientError, KeySource};
@@ -121,6 +121,19 @@ impl RequestSigner {
             key.id = RequestId::new(expiry_ms, previous_id.compute_successor().get_nonce());
         }
         self.sign_checked(Request::from_calls(key, expiry_ms, lane, checked_height, salt, calls))
+    }
+
+    /// Signs `count` openings that get only retired account numbers.
+    pub(crate) fn sign_skip(
+        &self,
+        count: usize,
+        expiry: Duration,
+    ) -> Result<SignedRequest, ClientError> {
+        let expiry_ms = self.client.compute_expiry_ms(expiry);
+        let operations = vec![Operation::OpenAccount; count];
+        let mut request = Request::new(self.create_request_key(expiry_ms), expiry_ms, operations);
+        request.fields.insert(RequestField::SkipRetiredAccounts);
+        self.sign_checked(request)
     }
 
     fn create_request_key(&self, expiry_ms: u64) -> RequestKey {

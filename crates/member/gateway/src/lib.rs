@@ -119,6 +119,7 @@ impl From<GatewayError> for Problem {
                 | SubmitterError::StalledDisk { .. }
                 | SubmitterError::DiscardedHeight(_)
                 | SubmitterError::Frozen
+                | SubmitterError::UnconfirmedKey(_)
                 | SubmitterError::PrunedBudget,
             )
             | GatewayError::CallLog(..)

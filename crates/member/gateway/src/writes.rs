@@ -106,11 +106,24 @@ pub async fn open_account(
 ) -> Saved {
     let call = Call { operations: vec![Operation::OpenAccount], ..Call::default() };
     if caller.token.check_call(&call).is_ok() {
-        let skip = gateway.submitter.skip_retired_accounts(READ_TIMEOUT);
-        skip.await.map_err(describe_client_error)?;
+        Box::pin(skip_retired_accounts(&gateway, &caller, &call)).await?;
     }
     caller.log_call(&gateway, CallEvent::OpenAccount).await?;
     caller.submit_call(&gateway, call, None, query).await
+}
+
+/// The retry of a saved or pending key opens no retired number.
+async fn skip_retired_accounts(
+    gateway: &Gateway,
+    caller: &Caller,
+    call: &Call,
+) -> Result<(), Problem> {
+    let has_unopened = gateway.client.has_unopened_accounts(READ_TIMEOUT).await;
+    let access = KeyAccess::new(gateway, &caller.token, &caller.key, Duration::ZERO);
+    if matches!(has_unopened, Ok(false)) || access.find_status(call).await?.is_in_use() {
+        return Ok(());
+    }
+    gateway.submitter.skip_retired_accounts(READ_TIMEOUT).await.map_err(describe_client_error)
 }
 
 /// Look up the result of an idempotency key
@@ -307,6 +320,7 @@ pub fn convert_status(
         }
         KeyStatus::Resolved(Resolution::Unsent(reason)) => match reason {
             UnsentReason::Backslash => Problem::new(ErrorCode::Malformed, reason),
+            UnsentReason::DiscardedGrant => Problem::new(ErrorCode::RequestConflict, reason),
             UnsentReason::Release1MayPay => Problem::new(ErrorCode::HistoryPruned, reason),
             UnsentReason::TooManyRefusals | UnsentReason::DailyLimit { .. } => {
                 Problem::new(ErrorCode::Overloaded, reason).with_retry_after(RETRY_AFTER_MS)

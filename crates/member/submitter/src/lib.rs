@@ -28,6 +28,7 @@ mod pending;
 mod quorum;
 mod record;
 mod refusal;
+mod repeated_grants;
 mod restart;
 mod retention;
 mod sender;
@@ -139,6 +140,8 @@ pub enum SubmitterError {
     LedgerTimeAhead { seconds: u64 },
     #[error("the member is frozen, so validators refuse its requests")]
     Frozen,
+    #[error(transparent)]
+    UnconfirmedKey(silverbrook_types::RequestError),
     #[error("a write to the disk has not completed for {seconds} s")]
     StalledDisk { seconds: u64 },
     #[error(
@@ -490,6 +493,8 @@ impl State {
         if epoch.descriptor.get_member(self.signer.member()).is_ok_and(|member| member.is_frozen) {
             return Err(SubmitterError::Frozen);
         }
+        let confirmation = epoch.members.check_key_is_confirmed(self.signer.member());
+        confirmation.map_err(SubmitterError::UnconfirmedKey)?;
         self.quorum.check_clock(self.config.expiry)?;
         let timestamp_ms = self.view.borrow().cursor.timestamp_ms;
         if timestamp_ms > self.client.compute_expiry_ms(self.config.expiry) + MAX_CLOCK_DRIFT_MS {

@@ -142,6 +142,12 @@ pub enum UnsentReason {
          transfer` once, and then repeat the same key"
     )]
     Release1MayPay,
+    #[error(
+        "a restart has discarded this key's call, which was rejected, or gave or renewed a grant that has since \
+         ended. A repeat would give another grant, which no repeated end removes, so nothing is sent. If you need \
+         that grant, create it under a new key"
+    )]
+    DiscardedGrant,
     /// A refusal follows, so [`Submitter::wait_for_resolution`](crate::Submitter::wait_for_resolution) never
     /// returns this.
     #[error("the call would exceed the token's daily limit of {limit}, of which {spent} is used")]

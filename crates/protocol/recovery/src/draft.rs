@@ -9,7 +9,7 @@ use silverbrook_types::{
 use crate::membership::{list_revocations, select_kept_seals};
 use crate::{KeptHistory, KnownChain, Refusal, Restart};
 
-/// How many account numbers a restart retires beyond the evidence, unless the quotas are small.
+/// How many account numbers beyond its evidence an approver advises to retire.
 pub const DEFAULT_RETIRED_MARGIN: u32 = 1_000;
 
 pub struct DraftRequest {
@@ -23,8 +23,11 @@ pub struct DraftRequest {
     pub may_discard_heights: bool,
     /// The number of accounts at the restart's height.
     pub account_count: u32,
-    /// How many account numbers to retire, beyond those that the evidence shows.
-    pub retired_margin: u32,
+    /// By member: the remaining quota at that height.
+    pub quotas: Vec<u32>,
+    /// How many account numbers to retire, beyond those that the evidence shows. `None` for all that the
+    /// quotas allowed.
+    pub retired_margin: Option<u32>,
     /// The greatest number of accounts that the proposer's profile has verified.
     pub known_account_count: u32,
 }
@@ -54,11 +57,16 @@ pub fn create_draft(
     actions.push(Action::KeepMembership { seals, validators: validators.clone() });
     // Otherwise the installation needs so many intact validators that one holds every saved height.
     let expects_lost_disks = validators.is_some() && time_repair.is_none();
-    if request.may_discard_heights || expects_lost_disks || !kept_seals.is_empty() {
-        let retired_accounts = select_retired_accounts(&request, &descriptor, chains);
-        actions.push(Action::DiscardHeights { retired_accounts });
-    }
     let version = Rules::get_latest_version(descriptor.proof_parameters);
+    if request.may_discard_heights || expects_lost_disks || !kept_seals.is_empty() {
+        let margin = (request.retired_margin)
+            .unwrap_or_else(|| count_allowed_openings(&request.quotas, &history, chains));
+        let retired_accounts = select_retired_accounts(&request, margin, &descriptor, chains);
+        actions.push(Action::DiscardHeights { retired_accounts });
+        if Rules::find(version).is_ok_and(|rules| rules.applies_restarts) {
+            actions.push(Action::WaiveQuotas { quotas: request.quotas });
+        }
+    }
     actions.extend(
         (version > descriptor.rules_version).then_some(Action::SetRulesVersion { version }),
     );
@@ -75,9 +83,23 @@ pub fn create_draft(
     create_valid_restart(history, proposal)
 }
 
+/// The most accounts that the heights after `history` can have opened, under `quotas` and those that the
+/// discarded seals of one of `chains` have set.
+fn count_allowed_openings(quotas: &[u32], history: &KeptHistory, chains: &[KnownChain]) -> u32 {
+    let sum_discarded_quotas = |chain: &KnownChain| {
+        let first = chain.epochs.find_seal_absent_from(&history.kept_epochs)?.seal.epoch;
+        let seals = chain.epochs.list_seals(first, chain.epochs.get_latest().epoch());
+        let changes = seals.iter().flat_map(|link| link.seal.list_quota_changes());
+        Some(changes.map(|change| change.quota).fold(0, u32::saturating_add))
+    };
+    let discarded_quota = chains.iter().filter_map(sum_discarded_quotas).max().unwrap_or(0);
+    quotas.iter().copied().fold(discarded_quota, u32::saturating_add)
+}
+
 /// Members open accounts above the numbers that an earlier restart has retired, also on another branch.
 fn select_retired_accounts(
     request: &DraftRequest,
+    margin: u32,
     descriptor: &EpochDescriptor,
     chains: &[KnownChain],
 ) -> AccountRange {
@@ -85,7 +107,7 @@ fn select_retired_accounts(
         (chains.iter().map(|chain| chain.epochs.get_latest().descriptor.count_used_numbers()))
             .chain([descriptor.count_used_numbers(), request.known_account_count])
             .fold(request.account_count, u32::max);
-    let end = known_end.saturating_add(request.retired_margin).min(MAX_ACCOUNTS);
+    let end = known_end.saturating_add(margin).min(MAX_ACCOUNTS);
     AccountRange { start: AccountId(request.account_count), end: AccountId(end) }
 }
 

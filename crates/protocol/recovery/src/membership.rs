@@ -149,6 +149,7 @@ fn is_undone(action: &Action, record: &MemberRecord, known: &MemberRecord) -> bo
         | Action::BindSignatures { .. }
         | Action::CertifyHeights { .. }
         | Action::DiscardHeights { .. }
+        | Action::WaiveQuotas { .. }
         | Action::KeepMembership { .. } => false,
     }
 }

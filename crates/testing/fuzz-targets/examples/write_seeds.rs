@@ -173,6 +173,7 @@ fn list_grant_values() -> Seeds {
         (2, Verdict::Ended(grants[0])),
     ];
     batch.set_grant_decisions(Some(GrantDecisions {
+        waived_openings: Vec::new(),
         restart: None,
         suspended_owners: vec![key.member],
         verdicts,

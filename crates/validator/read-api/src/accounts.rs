@@ -149,17 +149,20 @@ impl ReadApi {
                 snapshot = handles.storage.read_snapshot(Height(0))?.unwrap_or(snapshot);
             }
             let (start_height, height) = (snapshot.height, certificate.statement.height);
+            let waived = snapshot.list_waived_accounts(&handles.epochs);
             while snapshot.height > height {
                 if has_caller_left() {
                     return Err(ApiError::new_not_ready());
                 }
                 handles.storage.rewind_snapshot(&mut snapshot, height)?;
             }
+            snapshot.undo_waivers(&waived);
             let count_opened = |after| handles.storage.count_opened_accounts(after, height);
             let epochs = &handles.epochs;
             if let Err(error) = snapshot.undo_seals(epochs, start_height, count_opened) {
                 let replaced = handles.storage.read_replaced_quotas(epochs, height)?;
-                if !snapshot.restore_quotas(replaced, read_state(handles)?.state.accounts()) {
+                if !snapshot.restore_quotas(epochs, replaced, read_state(handles)?.state.accounts())
+                {
                     return Err(error.into());
                 }
             }

@@ -50,7 +50,9 @@ pub(crate) async fn get_request(
             status: outcome.as_str().into(),
             transfer: operation.get_debit().map(|&it| TransferFields::new(it, &reference)),
             opened_account: if let Outcome::Opened(id) = outcome { Some(id) } else { None },
-            grant_id: operation.get_grant_id().or(outcome.get_grant_id()),
+            grant_id: outcome.get_grant_id().or(operation.get_grant_id()),
+            requested_grant_id: (operation.get_grant_id())
+                .filter(|&id| outcome.get_grant_id().is_some_and(|ended_id| ended_id != id)),
             terms: TermFields::new(operation, &reference),
         }
     });

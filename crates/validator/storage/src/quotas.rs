@@ -98,6 +98,7 @@ impl Storage {
         let mut past = Snapshot { height: seal.height.previous(), ..current.clone() };
         let account_count = count_accounts(past.height)?;
         past.undo_openings(current.accounts.len() - account_count);
+        past.undo_waivers(&current.list_waived_accounts(epochs));
         past.undo_seals(epochs, current.height, |at| Ok(account_count - count_accounts(at)?))?;
         self.write_replaced_quotas(seal, &past.accounts, &past.quotas)
     }
@@ -116,10 +117,12 @@ impl Storage {
     ) -> Result<bool> {
         let (start_height, height) = (current.height, seal.height.previous());
         let state_root = self.read_certificate(height)?.statement.state_root;
+        let waived = current.list_waived_accounts(epochs);
         while current.height > height {
             report_progress(progress, current.height)?;
             self.rewind_snapshot(&mut current, height)?;
         }
+        current.undo_waivers(&waived);
         let groups = current.undo_grants(epochs, start_height);
         let Snapshot { accounts, quotas, .. } = current;
         // The state root does not fix the number of trailing zero quotas.
@@ -184,12 +187,20 @@ impl Storage {
 impl Snapshot {
     /// Like [`Self::undo_seals`], if the opened accounts cannot be counted because heights are pruned.
     /// Returns false if `later_accounts` are from before `replaced`.
-    pub fn restore_quotas(&mut self, replaced: ReplacedQuotas, later_accounts: &[Account]) -> bool {
+    pub fn restore_quotas(
+        &mut self,
+        epochs: &EpochHistory,
+        replaced: ReplacedQuotas,
+        later_accounts: &[Account],
+    ) -> bool {
         let ReplacedQuotas { account_count, mut quotas } = replaced;
         let Some(opened) = later_accounts.get(self.accounts.len()..account_count as usize) else {
             return false;
         };
-        opened.iter().for_each(|account| quotas[account.owner.as_usize()] += 1);
+        let waivers = &epochs.get_latest().descriptor.quota_waivers;
+        for (account, id) in opened.iter().zip(self.accounts.len() as u32..) {
+            quotas[account.owner.as_usize()] += u32::from(!waivers.contains_account(AccountId(id)));
+        }
         quotas.truncate(self.quotas.len());
         self.quotas = quotas;
         true

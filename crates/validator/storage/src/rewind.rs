@@ -25,7 +25,7 @@ type BatchChanges = (Vec<(AccountId, i64)>, usize);
 pub(crate) struct QuotaGrant {
     member: MemberIndex,
     pub quota: u32,
-    /// The accounts that `member` has opened since genesis, in increasing order.
+    /// The accounts that `member` has opened with its quota since genesis, in increasing order.
     pub opened_ids: Vec<usize>,
 }
 
@@ -137,7 +137,23 @@ impl Storage {
 }
 
 impl Snapshot {
-    /// Completes a rewind from `start_height`, by undoing what seals did to the quotas.
+    /// The accounts that were opened without a quota after a restart, with their owners. Call it before a rewind.
+    pub fn list_waived_accounts(&self, epochs: &EpochHistory) -> Vec<(AccountId, MemberIndex)> {
+        let waivers = &epochs.get_latest().descriptor.quota_waivers;
+        let first_id = waivers.ranges.iter().map(|range| range.start.0).min().unwrap_or(u32::MAX);
+        let ids = (first_id..self.accounts.len() as u32).map(AccountId);
+        let ids = ids.filter(|&id| waivers.contains_account(id));
+        ids.map(|id| (id, self.accounts[id.0 as usize].owner)).collect()
+    }
+
+    /// A rewind returns each undone opening to its owner's quota. This takes back those among `waived`.
+    pub fn undo_waivers(&mut self, waived: &[(AccountId, MemberIndex)]) {
+        for (_, owner) in waived.iter().filter(|(id, _)| id.0 as usize >= self.accounts.len()) {
+            self.quotas[owner.as_usize()] -= 1;
+        }
+    }
+
+    /// Follows [`Self::undo_waivers`], and completes a rewind from `start_height` by undoing what seals did to the quotas.
     /// `count_opened` gives the number of accounts opened between a height and the snapshot's.
     pub fn undo_seals(
         &mut self,
@@ -163,6 +179,7 @@ impl Snapshot {
         start_height: Height,
     ) -> BTreeMap<Option<Height>, Vec<QuotaGrant>> {
         let (seals, genesis) = (epochs.list_all_seals(), epochs.genesis());
+        let waivers = &epochs.get_latest().descriptor.quota_waivers;
         let count_through = |height| seals.partition_point(|seal| seal.header().height <= height);
         let (kept, undone) =
             seals[..count_through(start_height)].split_at(count_through(self.height));
@@ -182,7 +199,9 @@ impl Snapshot {
             let (quota, height) =
                 kept.iter().rev().find_map(find_change).unwrap_or((genesis_quota, None));
             let ids = genesis.account_count as usize..self.accounts.len();
-            let opened_ids = ids.filter(|&id| self.accounts[id].owner == member).collect();
+            let ids = ids.filter(|&id| self.accounts[id].owner == member);
+            let opened_ids =
+                ids.filter(|&id| !waivers.contains_account(AccountId(id as u32))).collect();
             groups.entry(height).or_default().push(QuotaGrant { member, quota, opened_ids });
         }
         groups

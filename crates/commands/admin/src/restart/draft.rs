@@ -12,8 +12,7 @@ use silverbrook_cli_support::session::Session;
 use silverbrook_client::get_unix_time_ms;
 use silverbrook_node::UnfinalizedHeights;
 use silverbrook_recovery::{
-    DEFAULT_RETIRED_MARGIN, DraftRequest, KnownChain, Restart, Source, add_validator_keys,
-    create_draft,
+    DraftRequest, KnownChain, Restart, Source, add_validator_keys, create_draft,
 };
 use silverbrook_storage::StoredLedger;
 use silverbrook_types::limits::MAX_MEMBERS;
@@ -29,6 +28,8 @@ use crate::approved_numbers::ApprovedNumbers;
 use crate::change_file::{ChangeFile, ValidityArguments, write_output};
 use crate::seal_files::{get_parent, read_chains};
 
+const MAX_DEFAULT_RETIRED_COUNT: u32 = 2_000_000;
+
 #[derive(clap::Args)]
 pub(crate) struct DraftArguments {
     /// Restart a halted ledger from the last height of the validator with this node.toml
@@ -43,7 +44,7 @@ pub(crate) struct DraftArguments {
     /// Leave out the heights that are ordered but have no certificate, although they may be saved
     #[arg(long, requires = "restart_from")]
     finalized_only: bool,
-    /// Assume that saved heights are lost, and retire this many account numbers, which they may have used [default: half of the greatest remaining quota, and at most 1,000]
+    /// Assume that saved heights are lost, and retire this many account numbers, which they may have used [default: the sum of the remaining quotas, if that is at most 2,000,000]
     #[arg(long, value_name = "COUNT", requires = "restart_from")]
     retire_accounts: Option<u32>,
     /// The proposed restart to which --replace-key adds validator keys
@@ -129,9 +130,6 @@ impl DraftArguments {
                  theirs, `change apply` will refuse this restart: propose it with --validators"
             );
         }
-        // The next member that opens an account first opens the retired ones, against its quota.
-        let max_quota = state.quotas().iter().copied().max().unwrap_or(0);
-        let default_margin = (max_quota / 2).min(DEFAULT_RETIRED_MARGIN);
         let approved =
             ApprovedNumbers::read_record(&get_parent(media.config_path), epochs.genesis_root())?;
         let request = DraftRequest {
@@ -139,23 +137,39 @@ impl DraftArguments {
                 || self.retire_accounts.is_some()
                 || !stored.has_complete_record,
             account_count: state.account_count(),
-            retired_margin: self.retire_accounts.unwrap_or(default_margin),
+            quotas: state.quotas().to_vec(),
+            retired_margin: self.retire_accounts,
             known_account_count: media.read_account_count().max(approved.account_count),
             validators,
             validity_ms: validity.get_duration_ms(),
             unix_ms: get_unix_time_ms(),
         };
         let restart = create_draft(history, &chains, request).map_err(convert_refusal)?;
-        let total_quota: u64 = state.quotas().iter().copied().map(u64::from).sum();
-        if let Some(AccountRange { start, end }) = restart.proposal.find_retired_accounts()
-            && u64::from(end.0.saturating_sub(start.0)) < total_quota
-        {
-            tracing::info!(
-                "the quotas allowed the lost heights to open {total_quota} accounts. If a member knows an \
-                 account numbered {end} or higher, propose again with a greater --retire-accounts"
-            );
+        if let Some(range) = restart.proposal.find_retired_accounts() {
+            self.check_retired_range(range, state.quotas())?;
         }
         Ok((restart, encode(&proof)))
+    }
+
+    fn check_retired_range(&self, range: AccountRange, quotas: &[u32]) -> Result<(), InputError> {
+        let (count, total_quota) =
+            (range.count_accounts(), quotas.iter().copied().fold(0, u32::saturating_add));
+        ensure_input!(
+            self.retire_accounts.is_some() || count <= MAX_DEFAULT_RETIRED_COUNT,
+            "the lost heights may have opened {count} accounts, numbered from {} on. Each retired number takes up \
+             to 64 bytes of every validator's memory, so the default retires at most {MAX_DEFAULT_RETIRED_COUNT}. Ask \
+             every member how many accounts it has opened since this data_dir's last height, and give at least \
+             the sum as --retire-accounts. With too few, a payment to a lost account can reach another member",
+            range.start
+        );
+        if count < total_quota {
+            tracing::warn!(
+                "the quotas allowed the lost heights to open {total_quota} accounts. If a member knows an \
+                 account numbered {} or higher, propose again with a greater --retire-accounts",
+                range.end
+            );
+        }
+        Ok(())
     }
 
     fn add_keys(

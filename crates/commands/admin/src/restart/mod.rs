@@ -61,11 +61,12 @@ pub(crate) struct RestartStep<'a> {
 impl RestartArguments {
     /// The directories in which the member's gateways keep what they have verified.
     pub fn list_gateway_paths(&self, ledger: &LedgerArguments) -> Result<Vec<PathBuf>, InputError> {
+        let has_profile = ledger.profile.is_some() || ledger.cluster.is_some();
         ensure_input!(
-            self.gateway_state.is_empty() || ledger.profile.is_some() || ledger.cluster.is_some(),
+            self.gateway_state.is_empty() || has_profile,
             "--gateway-state needs --profile"
         );
-        match self.config {
+        match self.config.as_ref().filter(|_| has_profile) {
             Some(_) => collect_state_paths(&self.gateway_state, Path::new(SERVICE_STATE_HOME)),
             None => Ok(Vec::new()),
         }
@@ -161,9 +162,6 @@ impl RestartStep<'_> {
         {
             record_chain(session.state_directory.get_path(), session.client.epochs());
         }
-        let next = restart.derive_descriptor(restart.history.get_last_header().timestamp_ms);
-        let account_count = next.map_err(convert_refusal)?.count_used_numbers();
-        ApprovedNumbers::record_approval(&get_parent(media.config_path), change, account_count)?;
         let evidence = ApprovalEvidence { has_intact_record, signed_headers };
         directory.record_restart_approval(index, epochs, &approved_restarts, evidence, || {
             media.open_approval_log(config, epochs, index).write_restarts(&approved_restarts)
@@ -224,6 +222,9 @@ impl RestartStep<'_> {
             move_discarded_data(&mut validator, &restart, &installation)?;
         }
 
+        // No account is opened under a restart before a quorum has installed it.
+        let account_count = epochs.get_latest().descriptor.count_used_numbers();
+        ApprovedNumbers::record_approval(&get_parent(media.config_path), change, account_count)?;
         let parent = validator.stored.get_last_certificate(&validator.epochs).statement;
         let StoppedValidator { config, directory, .. } = validator;
         drop(directory);
@@ -272,24 +273,36 @@ impl RestartStep<'_> {
     }
 }
 
-/// A copy among `directories` may stand for a `service_home` that this user cannot read.
+/// Only a directory with the name of `service_home` stands for that, if this user cannot read it.
 fn collect_state_paths(
     directories: &[PathBuf],
     service_home: &Path,
 ) -> Result<Vec<PathBuf>, InputError> {
-    let is_needed =
-        service_home.read_dir().is_ok() || directories.is_empty() && service_home.exists();
     let mut paths = Vec::new();
-    for directory in
-        directories.iter().map(PathBuf::as_path).chain(is_needed.then_some(service_home))
-    {
-        let context = format!(
-            "cannot read {}; give a readable copy with --gateway-state",
-            directory.display()
+    for directory in directories {
+        let context = format!("--gateway-state {}", directory.display());
+        let state_paths = list_state_paths(directory).with_input_context(&context)?;
+        ensure_input!(
+            state_paths.iter().any(|path| has_verified_height(path)),
+            "{context} has no file verified-height-*; expected a gateway's XDG_STATE_HOME or a profile's directory"
         );
-        paths.extend(list_state_paths(directory).with_input_context(context)?);
+        paths.extend(state_paths);
+    }
+    let name = service_home.file_name().unwrap_or_default();
+    match list_state_paths(service_home) {
+        Err(_) if !service_home.exists() || directories.iter().any(|it| it.ends_with(name)) => {}
+        result => paths.extend(result.with_input_context(format_args!(
+            "cannot read {}; give --gateway-state with a readable copy that is also named {}",
+            service_home.display(),
+            name.display()
+        ))?),
     }
     Ok(paths)
+}
+
+fn has_verified_height(directory: &Path) -> bool {
+    let mut entries = directory.read_dir().into_iter().flatten().flatten();
+    entries.any(|entry| entry.file_name().to_string_lossy().starts_with("verified-height-"))
 }
 
 fn convert_refusal(refusal: Refusal) -> InputError {
@@ -333,11 +346,31 @@ fn move_discarded_data(
 mod tests {
     use super::*;
 
+    fn create_state(path: PathBuf) -> PathBuf {
+        std::fs::create_dir_all(&path).unwrap();
+        std::fs::write(path.join("verified-height-0"), "").unwrap();
+        path
+    }
+
     #[test]
     fn service_state_is_read_beside_the_given_directories() {
-        let crate_path = Path::new(env!("CARGO_MANIFEST_DIR"));
-        let [given, service_home] = ["src", "src/restart"].map(|name| crate_path.join(name));
+        let root = tempfile::tempdir().unwrap();
+        let [given, service_home] =
+            ["given", "service"].map(|it| create_state(root.path().join(it)));
         let paths = collect_state_paths(std::slice::from_ref(&given), &service_home).unwrap();
-        assert_eq!(paths, [given, service_home]);
+        assert_eq!(paths, [given, service_home.clone()]);
+        assert!(collect_state_paths(&[root.path().to_owned()], &service_home).is_err());
+    }
+
+    #[test]
+    fn only_its_own_copy_stands_for_an_unreadable_service_state() {
+        let root = tempfile::tempdir().unwrap();
+        let [other, copy] =
+            ["other", "copies/service"].map(|it| create_state(root.path().join(it)));
+        // Not even root can list a regular file.
+        let service_home = root.path().join("service");
+        std::fs::write(&service_home, "").unwrap();
+        assert!(collect_state_paths(&[other], &service_home).is_err());
+        assert!(collect_state_paths(&[copy], &service_home).is_ok());
     }
 }

@@ -47,6 +47,10 @@ impl AccountCountProof {
         [exists(0), exists(1)] == [Some(count > 0), Some(false)]
     }
 
+    fn has_quotas(&self, count: u32, quotas: &[u32], header: &FinalityHeader) -> bool {
+        self.0[1].has_quotas((header.state_root, AccountId(count)), count, quotas)
+    }
+
     fn list_ids(count: u32) -> [AccountId; 2] {
         [count.saturating_sub(1), count].map(AccountId)
     }
@@ -111,6 +115,15 @@ impl VerifiedProof {
                 count_proof.is_some_and(|it| it.is_proof_of(range.start.0, &header)),
                 "restart_proof does not show that the ledger has {} accounts at height {}",
                 range.start,
+                header.height
+            );
+            ensure_input!(
+                change.proposal.find_waived_quotas().is_none_or(|quotas| {
+                    quotas.len() == history.kept_epochs.get_latest().descriptor.members.len()
+                        && count_proof
+                            .is_some_and(|it| it.has_quotas(range.start.0, quotas, &header))
+                }),
+                "restart_proof does not show the quotas that the restart lists for height {}",
                 header.height
             );
         }

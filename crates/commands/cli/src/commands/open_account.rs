@@ -17,10 +17,13 @@ impl Arguments {
     pub async fn run(self) -> anyhow::Result<()> {
         let session = self.ledger.open_session()?;
         let signer = session.wait_for_signer(self.submission.member, self.submission.timeout)?;
-        session
-            .get_member_client(signer.member())?
-            .skip_retired_accounts(&signer, self.submission.timeout)
-            .await?;
+        let (client, timeout) =
+            (session.get_member_client(signer.member())?, self.submission.timeout);
+        if client.has_unopened_accounts(timeout).await?
+            && self.submission.find_saved_record(&session, &signer).await?.is_none()
+        {
+            client.skip_retired_accounts(&signer, timeout).await?;
+        }
         let call = Call { operations: vec![Operation::OpenAccount], ..Call::default() };
         self.submission.submit_call(&session, &signer, call).await
     }

@@ -201,7 +201,7 @@ fn describe_operations(
         } else if let Outcome::Ended(_) = outcome {
             entry["is_ended"] = true.into();
         }
-        if let Some(grant_id) = operation.get_grant_id().or(outcome.get_grant_id()) {
+        if let Some(grant_id) = outcome.get_grant_id().or(operation.get_grant_id()) {
             entry["grant_id"] = json!(grant_id);
         }
         entry

@@ -146,6 +146,13 @@ pub enum Action {
     DiscardHeights {
         retired_accounts: AccountRange,
     },
+    /// Follows `DiscardHeights`, and lets members open the retired numbers without using their quotas. It
+    /// needs rules version 3.
+    WaiveQuotas {
+        /// By member: the remaining quota at the restart's height.
+        #[borsh(deserialize_with = "deserialize_quotas")]
+        quotas: Vec<u32>,
+    },
 }
 
 #[derive(
@@ -290,6 +297,7 @@ impl Action {
             | Self::CertifyHeights { .. }
             | Self::KeepMembership { .. }
             | Self::DiscardHeights { .. }
+            | Self::WaiveQuotas { .. }
             | Self::Restart { .. } => None,
         }
     }
@@ -308,6 +316,10 @@ impl Action {
 impl AccountRange {
     pub fn contains_account(&self, account: AccountId) -> bool {
         (self.start..self.end).contains(&account)
+    }
+
+    pub fn count_accounts(&self) -> u32 {
+        self.end.0.saturating_sub(self.start.0)
     }
 }
 
@@ -371,6 +383,10 @@ impl KeyPurpose<'_> {
 
 fn deserialize_actions(reader: &mut impl io::Read) -> io::Result<Vec<Action>> {
     read_vector(reader, "action count", MAX_CHANGE_ACTIONS)
+}
+
+fn deserialize_quotas(reader: &mut impl io::Read) -> io::Result<Vec<u32>> {
+    read_vector(reader, "quota count", MAX_MEMBERS)
 }
 
 fn deserialize_approvals(reader: &mut impl io::Read) -> io::Result<Vec<Approval>> {

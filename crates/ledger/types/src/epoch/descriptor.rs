@@ -10,7 +10,8 @@ use crate::limits::{
 use crate::{
     AccountId, AccountRange, Action, Authority, ChangeError, ChangeProposal, Digest,
     Ed25519PublicKey, Epoch, GenesisDescriptor, LedgerClock, MemberIndex, NewKey, NewMember,
-    NewValidatorKey, Operation, Rules, Setting, ValidatorIndex, ValidatorPublicKey, compute_quorum,
+    NewValidatorKey, Operation, QuotaWaivers, Rules, Setting, ValidatorIndex, ValidatorPublicKey,
+    compute_quorum,
 };
 
 /// Each seal pauses ordering, so all members together regain one change of their own keys per
@@ -20,6 +21,7 @@ const KEY_CHANGE_INTERVAL_MS: u64 = 10_000;
 const TOTAL_KEY_CHANGE_BURST: u64 = 256;
 const MIN_KEY_CHANGE_BURST: u64 = 4;
 const ARCHIVIST_RULES_VERSION: u16 = 2;
+const WAIVER_RULES_VERSION: u16 = 3;
 
 /// It follows from genesis and the seals, so it is never stored or signed.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -33,6 +35,7 @@ pub struct EpochDescriptor {
     pub clock: LedgerClock,
     /// One range for each restart with [`Action::DiscardHeights`].
     pub retired_accounts: Vec<AccountRange>,
+    pub quota_waivers: Arc<QuotaWaivers>,
     /// The number of changes that a quorum has approved.
     pub quorum_sequence: u32,
     /// By index. An index is never reused, because accounts name their owners by it.
@@ -101,6 +104,7 @@ impl EpochDescriptor {
             settings: BTreeMap::new(),
             clock: LedgerClock::default(),
             retired_accounts: Vec::new(),
+            quota_waivers: Arc::default(),
             quorum_sequence: 0,
             members: members.collect(),
         }
@@ -206,11 +210,26 @@ impl EpochDescriptor {
         {
             next.limit_kept_times(next.clock.to_timestamp_ms(unix_ms).max(now_ms));
         }
+        if let Some((range, quotas)) =
+            proposal.find_retired_accounts().zip(proposal.find_waived_quotas())
+        {
+            next.waive_quotas(range.start, quotas)?;
+        }
         // The readers of the epoch chain follow a seal to rules of a later release too.
         if let Ok(rules) = Rules::find(next.rules_version) {
             rules.check_circuit(next.proof_parameters).map_err(ChangeError::RulesCircuit)?;
         }
         self.check_continuity(&next).map(|()| next)
+    }
+
+    /// The waiver also covers the unopened numbers of earlier restarts.
+    fn waive_quotas(&mut self, start: AccountId, quotas: &[u32]) -> Result<(), ChangeError> {
+        if let Ok(rules) = Rules::find(self.rules_version) {
+            rules.check_active(WAIVER_RULES_VERSION).map_err(ChangeError::Rules)?;
+        }
+        let range = AccountRange { start, end: self.get_retired_end().max(start) };
+        Arc::make_mut(&mut self.quota_waivers).add_range(range, quotas);
+        Ok(())
     }
 
     /// A notice keeps its Unix time across a repair of the ledger's time.
@@ -333,7 +352,10 @@ impl EpochDescriptor {
                 }
                 record.sequence += 1;
             }
-            Action::SetQuota(change) => change.check(self.members.len())?,
+            Action::SetQuota(change) => {
+                change.check(self.members.len())?;
+                Arc::make_mut(&mut self.quota_waivers).set_quota(change);
+            }
             Action::EndGrant { grant_id } => {
                 let required = Operation::EndGrant(grant_id).get_rules_version();
                 let rules = Rules::find(self.rules_version);
@@ -377,6 +399,7 @@ impl EpochDescriptor {
             }
             Action::BindSignatures { .. }
             | Action::CertifyHeights { .. }
+            | Action::WaiveQuotas { .. }
             | Action::KeepMembership { .. } => {}
         }
         Ok(())

@@ -88,6 +88,7 @@ impl Seal {
             | Action::CertifyHeights { .. }
             | Action::KeepMembership { .. }
             | Action::DiscardHeights { .. }
+            | Action::WaiveQuotas { .. }
             | Action::Restart { .. } => false,
         })
     }
@@ -190,6 +191,14 @@ impl ChangeProposal {
         })
     }
 
+    /// See [`Action::WaiveQuotas`].
+    pub fn find_waived_quotas(&self) -> Option<&[u32]> {
+        self.actions.iter().find_map(|action| match action {
+            Action::WaiveQuotas { quotas } => Some(&quotas[..]),
+            _ => None,
+        })
+    }
+
     /// When a restart was proposed.
     pub fn find_restart_time_ms(&self) -> Option<u64> {
         self.actions.iter().find_map(|action| match *action {
@@ -212,6 +221,7 @@ impl ChangeProposal {
                 Action::CertifyHeights { .. }
                     | Action::KeepMembership { .. }
                     | Action::DiscardHeights { .. }
+                    | Action::WaiveQuotas { .. }
                     | Action::SetRulesVersion { .. }
                     | Action::RevokeTransferKey { .. }
                     | Action::SetFrozen { is_frozen: true, .. }
@@ -230,7 +240,7 @@ impl ChangeProposal {
 }
 
 impl QuotaChange {
-    pub(super) fn check(&self, member_count: usize) -> Result<(), ChangeError> {
+    pub(crate) fn check(&self, member_count: usize) -> Result<(), ChangeError> {
         if self.member.as_usize() >= member_count {
             Err(ChangeError::UnknownMember(self.member))
         } else if self.quota > MAX_ACCOUNTS {

@@ -5,11 +5,11 @@ use std::io;
 use borsh::{BorshDeserialize, BorshSerialize};
 use silverbrook_crypto::define_bytes;
 
-use crate::{AccountId, Digest, MemberIndex, Request};
+use crate::{AccountId, Digest, KeyDigest, MemberIndex, Request};
 
 define_bytes!(
     /// The owner's index in 2 bytes, and 14 bytes of a digest of the creating operation. So an id
-    /// locates its grant, and an old debit cannot use a later grant with another key or other terms.
+    /// locates its grant, and an old debit cannot use a later grant with another key.
     /// From rules version 3 on, the account and the grantee replace the first 6 bytes of that digest.
     GrantId[16]
 );
@@ -69,8 +69,19 @@ impl GrantId {
         let (range, call) =
             request.iterate_call_views().find(|(range, _)| range.contains(&offset))?;
         let terms = request.operations.get(offset)?.get_grant_terms()?;
-        let digest = Digest::compute("keyed grant", &(call.key?, terms));
-        Some(Self::compute(request.key.member, digest, offset - range.start))
+        Some(Self::compute_for_call(request.key.member, call.key?, terms, offset - range.start))
+    }
+
+    /// [`Self::compute_from_key`] for the operation at `offset` in the call of `owner` with `key`.
+    pub fn compute_for_call(
+        owner: MemberIndex,
+        key: KeyDigest,
+        terms: GrantTerms,
+        offset: usize,
+    ) -> Self {
+        // The timestamp of an expiry changes with a repair of the ledger's time.
+        let content = (key, terms.account, terms.grantee, terms.is_locked);
+        Self::compute(owner, Digest::compute("keyed grant", &content), offset)
     }
 
     /// The id of a new grant from rules version 3 on: bytes 2 to 7 are the account and the grantee of `terms`.

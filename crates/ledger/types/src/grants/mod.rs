@@ -13,9 +13,11 @@ mod proof;
 mod restart;
 mod table;
 mod verdicts;
+mod waiver;
 
 pub use grant::*;
 pub use proof::*;
 pub use restart::*;
 pub use table::*;
 pub use verdicts::*;
+pub use waiver::*;

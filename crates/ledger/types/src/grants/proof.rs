@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::table::{OwnerSummary, hash_summaries};
+use super::table::{OwnerSummary, UNOPENED_COUNT_OWNER, hash_summaries};
 use crate::{
     AccountId, FinalityHeader, Grant, GrantId, GrantKey, GrantRootError, GrantTable, MemberIndex,
 };
@@ -54,6 +54,8 @@ impl GrantTable {
             };
             owners.push((owner, proof));
         }
+        let count = self.summarize_unopened_count();
+        owners.extend(count.map(|summary| (UNOPENED_COUNT_OWNER, OwnerProof::Summary(summary))));
         (selection.grants, GrantProof(owners))
     }
 }
@@ -96,7 +98,9 @@ impl Selection<'_> {
                 next.is_some_and(|key| key.owner == owner)
             }
         };
-        self.grants.len() < self.filter.limit && owner >= self.filter.start.owner && may_match()
+        self.grants.len() < self.filter.limit
+            && (self.filter.start.owner..UNOPENED_COUNT_OWNER).contains(&owner)
+            && may_match()
     }
 
     fn add_matches(&mut self, grants: &[Grant]) {

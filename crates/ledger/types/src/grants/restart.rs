@@ -13,6 +13,8 @@ pub struct RestartEffects {
     pub revoked_members: Vec<MemberIndex>,
     /// The grants that a kept seal ends.
     pub ended_grants: Vec<GrantId>,
+    /// The retired account numbers that are not open, if a restart has waived the quotas for them.
+    pub unopened_count: Option<u32>,
     /// The clock of the last batch.
     pub previous_clock: LedgerClock,
     pub clock: LedgerClock,

@@ -1,7 +1,7 @@
 //! The live grants after one height, and the digest by which its header binds them.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::io;
+use std::io::{self, Read};
 use std::sync::{Arc, OnceLock};
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -15,13 +15,20 @@ use crate::{
 /// Bound on the grants of all members.
 pub const MAX_GRANTS: usize = MAX_MEMBERS * MAX_MEMBER_GRANTS;
 
+/// No member has this index. The root binds a nonzero `unopened_count` as its summary.
+pub(super) const UNOPENED_COUNT_OWNER: MemberIndex = MemberIndex(u16::MAX);
+/// Stands before the grants of an encoded table with a nonzero `unopened_count`, and is followed by that.
+const UNOPENED_COUNT_MARKER: u32 = u32::MAX;
+
 /// Cheap to clone. A change copies and hashes only the grants of the owners that it concerns.
 #[derive(Clone, Debug, Default)]
 pub struct GrantTable(Option<Arc<Owners>>);
 
-/// Never empty.
+/// Has a grant, or a nonzero `unopened_count`.
 #[derive(Debug)]
 struct Owners {
+    /// The retired account numbers that remain to be opened without a quota.
+    unopened_count: u32,
     entries: BTreeMap<MemberIndex, Arc<OwnerGrants>>,
     min_expiry_ms: u64,
     /// The owner of each account whose lock is [`LockState::Revoked`].
@@ -52,6 +59,7 @@ pub(super) struct OwnerSummary {
 pub(super) struct TableUpdate<'a> {
     base: &'a GrantTable,
     changed: BTreeMap<MemberIndex, Vec<Grant>>,
+    pub unopened_count: u32,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -65,7 +73,7 @@ impl GrantTable {
         let is_valid = grants.is_sorted_by(|left, right| left.get_key() < right.get_key())
             && groups.clone().all(|group| group.len() <= MAX_MEMBER_GRANTS);
         let changed = groups.map(|group| (group[0].id.get_owner(), group.to_vec())).collect();
-        is_valid.then(|| TableUpdate { base: &Self::default(), changed }.into_table())
+        is_valid.then(|| TableUpdate { changed, ..TableUpdate::new(&Self::default()) }.into_table())
     }
 
     /// In increasing order of their keys.
@@ -106,6 +114,9 @@ impl GrantTable {
         }
         if let Some(decisions) = batch.get_grant_decisions() {
             decisions.suspended_owners.iter().for_each(|&owner| update.end_unlocked(owner));
+            for openings in &decisions.waived_openings {
+                update.unopened_count = update.unopened_count.saturating_sub(openings.count);
+            }
             for (index, verdict) in &decisions.verdicts {
                 match (*verdict, outcomes.get(*index as usize)) {
                     (Verdict::GrantedIfOwner(grant), Some(RowOutcome::InsufficientFunds))
@@ -127,7 +138,8 @@ impl GrantTable {
 
     pub(super) fn apply_restart(&self, effects: Option<&RestartEffects>) -> Self {
         let Some(effects) = effects else { return self.clone() };
-        let mut update = TableUpdate { base: self, changed: BTreeMap::new() };
+        let mut update = TableUpdate::new(self);
+        update.unopened_count = effects.unopened_count.unwrap_or(update.unopened_count);
         for (owner, _) in self.iterate_owners() {
             if effects.ends_unlocked_grants {
                 update.end_unlocked(owner);
@@ -148,8 +160,22 @@ impl GrantTable {
 
     /// `None` for the empty table, so that the headers of a ledger without grants have no such field.
     pub fn compute_root(&self) -> Option<Digest> {
-        let summaries = self.iterate_owners().map(|(owner, owned)| (owner, owned.get_summary()));
-        Some(*self.0.as_ref()?.root.get_or_init(|| hash_summaries(summaries)))
+        Some(*self.0.as_ref()?.root.get_or_init(|| {
+            let count = self.summarize_unopened_count();
+            let summaries =
+                self.iterate_owners().map(|(owner, owned)| (owner, owned.get_summary()));
+            hash_summaries(summaries.chain(count.iter().map(|it| (UNOPENED_COUNT_OWNER, it))))
+        }))
+    }
+
+    pub(super) fn summarize_unopened_count(&self) -> Option<OwnerSummary> {
+        let count = Some(self.get_unopened_count()).filter(|&count| count > 0)?;
+        let grants_digest = Digest::compute("unopened accounts", &count);
+        Some(OwnerSummary { grants_digest, grantees: Vec::new() })
+    }
+
+    fn get_unopened_count(&self) -> u32 {
+        self.0.as_ref().map_or(0, |owners| owners.unopened_count)
     }
 
     pub fn check_root(&self, header: &FinalityHeader) -> Result<(), GrantRootError> {
@@ -159,7 +185,7 @@ impl GrantTable {
 
     /// Starts with the removal of the grants that have expired at `timestamp_ms`.
     pub(super) fn start_update(&self, timestamp_ms: u64) -> TableUpdate<'_> {
-        let mut update = TableUpdate { base: self, changed: BTreeMap::new() };
+        let mut update = TableUpdate::new(self);
         if self.0.as_ref().is_some_and(|owners| owners.min_expiry_ms <= timestamp_ms) {
             let owners = self.iterate_owners();
             for (owner, _) in owners.filter(|(_, owned)| owned.min_expiry_ms <= timestamp_ms) {
@@ -179,7 +205,11 @@ impl GrantTable {
     }
 }
 
-impl TableUpdate<'_> {
+impl<'a> TableUpdate<'a> {
+    fn new(base: &'a GrantTable) -> Self {
+        Self { base, changed: BTreeMap::new(), unopened_count: base.get_unopened_count() }
+    }
+
     pub fn get_grants(&self, owner: MemberIndex) -> &[Grant] {
         let unchanged = || self.base.get_owned(owner).map(|owned| &owned.grants);
         self.changed.get(&owner).or_else(unchanged).map_or(&[], Vec::as_slice)
@@ -274,6 +304,7 @@ impl TableUpdate<'_> {
             | Action::CertifyHeights { .. }
             | Action::UseSequence { .. }
             | Action::DiscardHeights { .. }
+            | Action::WaiveQuotas { .. }
             | Action::KeepMembership { .. } => {}
         }
     }
@@ -284,7 +315,8 @@ impl TableUpdate<'_> {
     }
 
     fn into_table(self) -> GrantTable {
-        if self.changed.is_empty() {
+        let unopened_count = self.unopened_count;
+        if self.changed.is_empty() && unopened_count == self.base.get_unopened_count() {
             return self.base.clone();
         }
         let mut entries = self.base.0.as_ref().map(|base| base.entries.clone()).unwrap_or_default();
@@ -295,13 +327,15 @@ impl TableUpdate<'_> {
             };
         }
         let min_expiry_ms = entries.values().map(|owned| owned.min_expiry_ms).min();
+        let min_expiry_ms = min_expiry_ms.or((unopened_count > 0).then_some(u64::MAX));
         let revoked_locks = (entries.values().filter(|owned| owned.has_revoked_lock))
             .flat_map(|owned| &owned.grants)
             .filter(|grant| grant.lock_state == LockState::Revoked)
             .map(|grant| (grant.terms.account, grant.id.get_owner()))
             .collect();
         GrantTable(min_expiry_ms.map(|min_expiry_ms| {
-            Arc::new(Owners { entries, min_expiry_ms, revoked_locks, root: OnceLock::new() })
+            let root = OnceLock::new();
+            Arc::new(Owners { unopened_count, entries, min_expiry_ms, revoked_locks, root })
         }))
     }
 }
@@ -343,15 +377,25 @@ impl Eq for GrantTable {}
 
 impl BorshSerialize for GrantTable {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        if self.get_unopened_count() > 0 {
+            (UNOPENED_COUNT_MARKER, self.get_unopened_count()).serialize(writer)?;
+        }
         self.iterate_grants().collect::<Vec<_>>().serialize(writer)
     }
 }
 
 impl BorshDeserialize for GrantTable {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        Self::from_grants(&read_vector(reader, "grant count", MAX_GRANTS)?).ok_or_else(|| {
+        let (unopened_count, grant_count) = match u32::deserialize_reader(reader)? {
+            UNOPENED_COUNT_MARKER => BorshDeserialize::deserialize_reader(reader)?,
+            grant_count => (0, grant_count),
+        };
+        let prefix = grant_count.to_le_bytes();
+        let grants = read_vector(&mut prefix.chain(reader), "grant count", MAX_GRANTS)?;
+        let table = Self::from_grants(&grants).ok_or_else(|| {
             let message = "the grants are out of order, or an owner has too many";
             io::Error::new(io::ErrorKind::InvalidData, message)
-        })
+        })?;
+        Ok(TableUpdate { unopened_count, ..TableUpdate::new(&table) }.into_table())
     }
 }

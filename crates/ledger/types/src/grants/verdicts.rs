@@ -10,14 +10,18 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use super::table::TableUpdate;
+use super::waiver::OpeningRules;
 use crate::limits::{MAX_BATCH_OPERATIONS, MAX_GRANT_LIFETIME_MS, MAX_MEMBER_GRANTS, MAX_MEMBERS};
 use crate::{
     AccountId, Batch, Grant, GrantId, GrantKey, GrantTable, GrantTerms, Height, MemberIndex,
-    MemberRegistry, Operation, Outcome, RestartEffects, RowOutcome, Transfer, read_vector,
+    MemberRegistry, Operation, Outcome, RestartEffects, RowOutcome, Transfer, WaivedOpenings,
+    read_vector,
 };
 
 /// Stands before [`GrantDecisions`] that have a restart, and is followed by its effects.
 const RESTART_MARKER: u32 = u32::MAX;
+/// Stands next if they have waived openings, and is followed by those.
+const WAIVER_MARKER: u32 = u32::MAX - 1;
 
 /// What the grant rules decide for one batch.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -27,7 +31,9 @@ pub struct GrantDecisions {
     /// The frozen or revoked members whose unlocked grants end before the first operation. A seal
     /// ends those by itself, but a restart is in no batch.
     pub suspended_owners: Vec<MemberIndex>,
-    /// By index within the batch, in increasing order: each grant action, and each denied transfer.
+    /// In the order of each member's first opening of a retired number.
+    pub waived_openings: Vec<WaivedOpenings>,
+    /// By index within the batch, in increasing order: each grant action, and each other operation that is denied.
     pub verdicts: Vec<(u32, Verdict)>,
 }
 
@@ -58,7 +64,7 @@ pub enum Denial {
     GrantLimitExceeded,
     /// The expiry has passed, or is more than `MAX_GRANT_LIFETIME_MS` ahead.
     InvalidExpiry,
-    /// A restart has retired the number of the credited account.
+    /// A restart has retired the number of the credited account, or the one that the opening would get.
     RetiredAccount,
     /// The lock on the credited account is [`LockState::Revoked`](crate::LockState::Revoked).
     DepositsSuspended,
@@ -84,6 +90,7 @@ impl GrantTable {
         };
         let uses_keys = members.get_rules().is_ok_and(|rules| rules.derives_grant_ids_from_keys);
         suspended_owners.iter().for_each(|&owner| update.end_unlocked(owner));
+        let mut openings = OpeningRules::new(&members.quota_waivers, update.unopened_count, batch);
         let (mut verdicts, mut first_index) = (Vec::new(), 0);
         for request in batch.requests.iter().map(|signed| &signed.request) {
             let signer = request.key.member;
@@ -99,7 +106,10 @@ impl GrantTable {
                             .err()
                             .map(Verdict::Denied)
                     }
-                    Operation::Transfer(_) | Operation::OpenAccount => None,
+                    Operation::Transfer(_) => None,
+                    Operation::OpenAccount => {
+                        openings.check_opening(request).err().map(Verdict::Denied)
+                    }
                     Operation::DelegatedTransfer { transfer, grant_id } => {
                         let result = update.check_debit(signer, transfer, grant_id);
                         result
@@ -113,7 +123,10 @@ impl GrantTable {
                             .filter(|_| uses_keys))
                         .unwrap_or_else(|| GrantId::compute(signer, *signing_digest, offset));
                         let new_id = if uses_keys { new_id.with_terms(terms) } else { new_id };
-                        let result = update.check_creation(new_id, terms, timestamp_ms);
+                        let result = match members.is_ended_by_kept_seal(new_id) {
+                            true => Err(Denial::NoGrant),
+                            false => update.check_creation(new_id, terms, timestamp_ms),
+                        };
                         Some(result.map_or_else(Verdict::Denied, create_verdict))
                     }
                     Operation::RenewGrant { grant_id, terms, .. } => {
@@ -137,7 +150,8 @@ impl GrantTable {
             }
             first_index += request.operations.len();
         }
-        Some(GrantDecisions { restart: restart.cloned(), suspended_owners, verdicts })
+        let (restart, waived_openings) = (restart.cloned(), openings.waived);
+        Some(GrantDecisions { restart, suspended_owners, waived_openings, verdicts })
             .filter(|decisions| *decisions != GrantDecisions::default())
     }
 
@@ -311,7 +325,7 @@ impl GrantDecisions {
     pub(crate) fn get_rules_version(&self) -> u16 {
         let has_probe =
             self.verdicts.iter().any(|entry| matches!(entry.1, Verdict::GrantedIfOwner(_)));
-        if has_probe || self.restart.is_some() { 3 } else { 2 }
+        if has_probe || self.restart.is_some() || !self.waived_openings.is_empty() { 3 } else { 2 }
     }
 
     /// `verdicts` must be in order, as those of a batch with a valid form are.
@@ -350,23 +364,34 @@ impl BorshSerialize for GrantDecisions {
         if let Some(effects) = &self.restart {
             BorshSerialize::serialize(&(RESTART_MARKER, effects), writer)?;
         }
+        if !self.waived_openings.is_empty() {
+            BorshSerialize::serialize(&(WAIVER_MARKER, &self.waived_openings), writer)?;
+        }
         BorshSerialize::serialize(&(&self.suspended_owners, &self.verdicts), writer)
     }
 }
 
 impl BorshDeserialize for GrantDecisions {
     fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
-        let (restart, owner_count) = match u32::deserialize_reader(reader)? {
-            RESTART_MARKER => {
-                let (effects, owner_count) = BorshDeserialize::deserialize_reader(reader)?;
-                (Some(effects), owner_count)
+        let (mut restart, mut waived_openings) = (None, Vec::new());
+        let mut prefix = u32::deserialize_reader(reader)?;
+        if prefix == RESTART_MARKER {
+            restart = Some(RestartEffects::deserialize_reader(reader)?);
+            prefix = u32::deserialize_reader(reader)?;
+        }
+        if prefix == WAIVER_MARKER {
+            waived_openings = read_vector(reader, "waived member count", MAX_MEMBERS)?;
+            if waived_openings.is_empty() {
+                let message = "the decisions mark an empty list of waived openings";
+                return Err(io::Error::new(io::ErrorKind::InvalidData, message));
             }
-            owner_count => (None, owner_count),
-        };
-        let prefix = u32::to_le_bytes(owner_count);
+            prefix = u32::deserialize_reader(reader)?;
+        }
+        let prefix = prefix.to_le_bytes();
         let reader = &mut prefix.chain(reader);
         Ok(Self {
             restart,
+            waived_openings,
             suspended_owners: read_vector(reader, "suspended owner count", MAX_MEMBERS)?,
             verdicts: read_vector(reader, "verdict count", MAX_BATCH_OPERATIONS)?,
         })

@@ -72,6 +72,8 @@ enum Table {
     KeylessHistory,
     /// The time prefix below which keys were examined for dropping their results.
     DropCursor,
+    /// Key digest to the [`CallRecord`] that a restart has discarded, if that may have a grant.
+    Discarded,
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -179,6 +181,10 @@ impl KeyCache {
     /// `None` also for a used key whose result is [dropped](Self::is_result_dropped).
     pub(super) fn read_record(&self, key: KeyDigest) -> Result<Option<CallRecord>> {
         Ok(self.read_key(key)?.and_then(StoredKey::into_record))
+    }
+
+    pub(super) fn read_discarded_record(&self, key: KeyDigest) -> Result<Option<CallRecord>> {
+        self.read_value(Table::Discarded, &key.0)
     }
 
     pub(super) fn read_sum(&self, budget: Budget) -> Result<u64> {

@@ -4,6 +4,7 @@ mod chain;
 mod membership;
 mod repeated_grants;
 mod rules;
+mod waivers;
 
 use std::sync::Arc;
 

@@ -110,7 +110,7 @@ fn check_sequences(
         let mut original = original.clone();
         let Some(id) = original.execute_call(calls.len(), call) else { continue };
         repeats.iter_mut().for_each(|repeat| _ = repeat.execute_call(calls.len(), call));
-        // A lock with another id is the known failure below.
+        // The key cache of a gateway or command refuses the repeat that gives a lock another id.
         repeats.retain(|it| it.get_grant().is_none_or(|it| !it.terms.is_locked || it.id == id));
         let calls = [calls, &[call]].concat();
         for Grant { terms, .. } in repeats.iter().filter_map(Ledger::get_grant) {
@@ -172,21 +172,34 @@ fn end_of_an_earlier_id_applies_only_after_a_restart_to_a_mandate_of_the_same_pa
 }
 
 #[test]
-#[ignore = "known failure: the repeated creation gives the lock another id, and the end gets no_grant"]
-fn repeated_end_applies_to_a_lock_that_a_discarded_creation_had_renewed() {
-    let lock = create_terms(GRANTEE, LONG_EXPIRY_MS, true);
-    assert_eq!(repeat_creation_and_end(limits::RULES_VERSION, lock), None);
+fn keyed_id_does_not_depend_on_the_timestamp_of_the_expiry() {
+    let [first, second] = [SHORT_EXPIRY_MS, LONG_EXPIRY_MS].map(|expiry_ms| {
+        let lock = create_grant(create_terms(GRANTEE, expiry_ms, true));
+        Ledger::create_restarted().execute_call(0, lock).unwrap()
+    });
+    assert_eq!(first, second);
+}
+
+/// So only a writer that knows the discarded results can repeat such calls correctly.
+#[test]
+fn histories_with_and_without_a_last_lock_have_the_same_repeats() {
+    let mut kept = Ledger::new(limits::RULES_VERSION);
+    let id = kept.execute_call(0, create_grant(create_terms(GRANTEE, SHORT_EXPIRY_MS, false)));
+    let end = (2, (GRANTEE, Operation::EndGrant(id.unwrap())));
+    // The first creation renews the mandate before its end, and the second is rejected before it.
+    for grantee in [GRANTEE, OTHER] {
+        let creation = (1, create_grant(create_terms(grantee, LONG_EXPIRY_MS, true)));
+        let have_locks = [[creation, end], [end, creation]].map(|calls| {
+            let mut ledger = kept.clone();
+            calls.into_iter().for_each(|(index, call)| _ = ledger.execute_call(index, call));
+            ledger.get_grant().is_some()
+        });
+        assert_eq!(have_locks, [false, true]);
+    }
 }
 
 #[test]
-#[ignore = "known failure: an id of rules version 2 names no account, so the end gets no_grant"]
+#[ignore = "known failure: without the key cache, the repeat is sent, and an id of rules version 2 names no account"]
 fn repeated_end_applies_to_a_renewed_mandate_of_rules_version_2() {
     assert_eq!(repeat_creation_and_end(2, create_terms(GRANTEE, LONG_EXPIRY_MS, false)), None);
-}
-
-#[test]
-#[ignore = "known failure: the restart has ended the mandate, so the creation no longer gets grant_exists"]
-fn repeat_of_a_rejected_creation_creates_no_grant() {
-    let mandate = create_terms(OTHER, LONG_EXPIRY_MS, false);
-    assert_eq!(repeat_creation_and_end(limits::RULES_VERSION, mandate), None);
 }

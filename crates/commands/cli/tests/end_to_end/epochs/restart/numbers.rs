@@ -2,6 +2,7 @@
 
 use serde_json::json;
 
+use super::quotas::replace_backup;
 use crate::epochs::grants::{expect_debit, format_expiry, give_grant};
 use crate::epochs::members::add_validator;
 use crate::epochs::restart::{
@@ -17,12 +18,6 @@ use crate::epochs::{
 };
 use crate::gateway::{CREATE, connect_caller, start_gateway};
 use crate::harness::{Workspace, lock_machine, wait_until};
-
-fn replace_backup(workspace: &Workspace) {
-    wait_for_height(workspace, 0, submit_transfer(workspace, 0, ""));
-    let config = format_config_path(0);
-    workspace.expect_json(0, &format!("backup create --config {config} --output old-backup"));
-}
 
 #[test]
 fn payment_to_a_discarded_account_reaches_no_new_owner() {
@@ -53,8 +48,8 @@ fn payment_to_a_discarded_account_reaches_no_new_owner() {
     caller.wait_until_ready();
     let opened = caller.post_json("/v1/accounts", "open", json!({}));
     let accounts = [opened["results"][0]["account"].as_u64().unwrap(), open_account(2)];
-    assert_eq!(accounts, [1008, 1009]);
-    for retired in [8, 9, 1007] {
+    assert_eq!(accounts, [40_008, 40_009]);
+    for retired in [8, 9, 40_007] {
         assert_eq!(workspace.expect_json(1, &format_payment(retired))["status"], "retired_account");
     }
     accounts.into_iter().for_each(|to| drop(workspace.expect_json(0, &format_payment(to))));
@@ -96,7 +91,10 @@ fn second_restart_from_the_same_backup_retires_more_and_a_waiting_opening_skips_
     complete_restart(&workspace, &mut devnet, "");
     submit_transfer(&workspace, 0, "");
     caller.wait_until_ready();
-    assert_eq!(caller.post_json("/v1/accounts", "open", json!({}))["results"][0]["account"], 1008);
+    assert_eq!(
+        caller.post_json("/v1/accounts", "open", json!({}))["results"][0]["account"],
+        40_008
+    );
 
     drop(gateway);
     (0..3).for_each(|_| drop(devnet.stop_restarted_validator()));
@@ -107,15 +105,15 @@ fn second_restart_from_the_same_backup_retires_more_and_a_waiting_opening_skips_
     // The profile shows the first restart, but no longer the account.
     let counter = format!("net/used-accounts-{:.16}", devnet.get_genesis_root());
     std::fs::remove_file(workspace.get_path(&counter)).unwrap();
-    // So does the proposer's record of its approvals.
+    // So does the proposer's record of its installed restarts.
     propose_restart(&workspace, 0);
-    assert!(workspace.read_file("restart.json").contains("\"end\": 2009"));
+    assert!(workspace.read_file("restart.json").contains("\"end\": 80009"));
     let record = format!("net/validator-0/approved-numbers-{:.16}", devnet.get_genesis_root());
     std::fs::remove_file(workspace.get_path(&record)).unwrap();
     let approval = format!("{} --cluster net {CONSENT}", format_approval(1));
-    for count in [1000, 1001] {
+    for count in [40_000, 40_001] {
         submit_proposal(&workspace, &format!("{} --retire-accounts {count}", format_proposal(0)));
-        workspace.expect_error(2, &approval, "`--retire-accounts 2001`");
+        workspace.expect_error(2, &approval, "`--retire-accounts 41001`");
     }
 }
 
@@ -289,16 +287,17 @@ fn key_that_an_absent_member_revoked_does_not_pay_after_a_restart() {
     let flags = "--member 3 --data-dir data --token-file token";
     let gateway = workspace.start_command(&format!("gateway --cluster net {flags} {CREATE}"));
     let caller = connect_caller(&workspace, &gateway);
-    caller.wait_until_ready();
     let body = json!({ "transfers": [{ "from": 3, "to": 4, "amount": "1" }] });
-    let prediction = caller.post_once("/v1/transfers/dry-run", "unused", body);
-    assert!(prediction.to_string().contains("rotate-key --key transfer"), "{prediction}");
+    wait_until("a dry run names the remedy", || {
+        let prediction = caller.post_once("/v1/transfers/dry-run", "unused", &body);
+        prediction.to_string().contains("rotate-key --key transfer")
+    });
     rotate_key(&workspace, 3, "transfer");
+    caller.wait_until_ready();
     submit_transfer(&workspace, 3, "");
 }
 
 #[test]
-#[ignore = "known failure: /ready is 200 although validators refuse the member's requests"]
 fn gateway_of_a_member_that_was_absent_from_a_restart_is_not_ready() {
     let (_machine, workspace) = (lock_machine(), Workspace::new());
     let (mut devnet, _) = start_with_backup(&workspace);
@@ -425,6 +424,43 @@ fn index_that_was_approved_for_two_members_goes_only_to_the_admitted_one() {
 }
 
 #[test]
+fn seal_of_an_earlier_branch_does_not_settle_an_index_that_a_later_one_has_reused() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let (mut devnet, _) = start_with_backup(&workspace);
+    let root = devnet.get_genesis_root().to_owned();
+    for (directory, name) in [("net/validator-4", "first"), ("second", "second")] {
+        let join = format!("change join --dir {directory} --name {name} --genesis-root {root}");
+        workspace.expect_json(0, &join);
+    }
+    apply_change(&workspace, "--add-member net/validator-4/member.json");
+    lose_later_heights(&workspace, &devnet);
+    propose_restart(&workspace, 0);
+    complete_restart(&workspace, &mut devnet, CONSENT);
+    let height = submit_transfer(&workspace, 0, "");
+    let admission = "change propose --cluster net --output again.json --add-member";
+    workspace.expect_json(0, &format!("{admission} second/member.json --reuse-index"));
+    workspace.expect_json(
+        0,
+        "change approve again.json --admin-key net/validator-2/admin.key --output own.json",
+    );
+
+    // The second restart may discard that admission.
+    (0..3).for_each(|index| _ = wait_for_height(&workspace, index, height));
+    (0..3).for_each(|_| drop(devnet.stop_restarted_validator()));
+    propose_restart(
+        &workspace,
+        (0..3).max_by_key(|&index| propose_restart(&workspace, index)).unwrap(),
+    );
+    complete_restart(&workspace, &mut devnet, CONSENT);
+    submit_transfer(&workspace, 0, "");
+    workspace.expect_error(
+        2,
+        &format!("{admission} net/validator-4/member.json"),
+        "\"second\" had",
+    );
+}
+
+#[test]
 fn repeated_keys_end_a_mandate_that_a_discarded_creation_had_renewed() {
     let (_machine, workspace) = (lock_machine(), Workspace::new());
     let (mut devnet, _) = start_with_backup(&workspace);
@@ -441,7 +477,12 @@ fn repeated_keys_end_a_mandate_that_a_discarded_creation_had_renewed() {
     submit_transfer(&workspace, 0, "");
 
     let repeated_id = workspace.expect_json(0, &renewal)["grant_id"].take();
-    assert_eq!(workspace.expect_json(0, &end)["grant_id"], repeated_id);
+    assert_eq!(
+        workspace.expect_json(0, &format!("{end} --receipt end.receipt"))["grant_id"],
+        repeated_id
+    );
+    let verification = format!("verify --genesis-root {} end.receipt", devnet.get_genesis_root());
+    assert_eq!(workspace.expect_json(0, &verification)["operations"][0]["grant_id"], repeated_id);
     expect_debit(&workspace, 1, repeated_id.as_str(), "no_grant");
     let list = workspace.expect_json(0, &format!("grant list {CLUSTER} --member 0 --role grantee"));
     assert_eq!(list["grants"], json!([]));
@@ -468,21 +509,4 @@ fn approver_of_a_restart_remembers_the_admission_that_it_discards() {
     let admission =
         "change propose --cluster net --output again.json --add-member stranger/member.json";
     workspace.expect_error(2, admission, "--reuse-index");
-}
-
-#[test]
-#[ignore = "known failure: an account beyond the retired numbers, which no approver knows, gets a new owner"]
-fn payment_to_a_discarded_account_beyond_the_retired_numbers_reaches_no_new_owner() {
-    let (_machine, workspace) = (lock_machine(), Workspace::new());
-    let (mut devnet, _) = start_with_backup(&workspace);
-    let open_account = |member: u16| {
-        workspace.expect_json(0, &format!("open-account {CLUSTER} --member {member}"))["account"]
-            .take()
-    };
-    let discarded = [1, 2].map(open_account)[1].take();
-    lose_later_heights(&workspace, &devnet);
-    submit_proposal(&workspace, &format!("{} --retire-accounts 1", format_proposal(0)));
-    complete_restart(&workspace, &mut devnet, CONSENT);
-    submit_transfer(&workspace, 0, "");
-    assert_ne!(open_account(0), discarded);
 }

@@ -202,7 +202,10 @@ impl Execution {
     fn run_proposal(&mut self, attempt: Attempt) -> Option<ApprovedChange> {
         let Attempt { base, chains, validators, participation, retired_margin } = attempt;
         let delay_ms = self.ledger.rng.random_range(0..DISASTER_INTERVAL_MS);
-        let request = DraftRequest { retired_margin, ..self.create_request(validators, delay_ms) };
+        let request = DraftRequest {
+            retired_margin: Some(retired_margin),
+            ..self.create_request(validators, delay_ms)
+        };
         let restart = match create_draft(create_history(&base), &chains, request) {
             Err(Refusal::OtherValidators { .. }) => return None,
             draft => draft.unwrap(),
@@ -399,7 +402,8 @@ impl Execution {
             unix_ms: halt_ms + delay_ms,
             may_discard_heights: true,
             account_count: 1,
-            retired_margin: RETIRED_MARGIN,
+            quotas: Vec::new(),
+            retired_margin: Some(RETIRED_MARGIN),
             known_account_count: 0,
         }
     }

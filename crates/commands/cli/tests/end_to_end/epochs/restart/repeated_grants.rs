@@ -1,0 +1,113 @@
+//! After a restart, a repeated key gives no grant that the discarded heights had rejected or ended.
+
+use jiff::{SignedDuration, Timestamp};
+use serde_json::{Value, json};
+
+use super::quotas::replace_backup;
+use crate::epochs::grants::{format_expiry, give_grant};
+use crate::epochs::restart::propose_restart;
+use crate::epochs::restart_evidence::{complete_restart, start_with_backup};
+use crate::epochs::restart_key_changes::{CONSENT, lose_later_heights, propose_with_changes_of};
+use crate::epochs::{CLUSTER, apply_change, create_profile, submit_transfer};
+use crate::gateway::{CREATE, RESTART, start_gateway};
+use crate::harness::{Devnet, Workspace, lock_machine};
+
+const REFUSAL: &str = "a restart has discarded this key's call";
+
+fn format_creation(account: u32, flags: &str) -> String {
+    format!("grant create {CLUSTER} --account {account} {} {flags}", format_expiry(90))
+}
+
+fn format_end(grant_id: &str) -> String {
+    format!("grant end {CLUSTER} --member 0 --grant-id {grant_id} --key end-{grant_id}")
+}
+
+fn restart_from_backup(workspace: &Workspace, devnet: &mut Devnet) {
+    lose_later_heights(workspace, devnet);
+    propose_restart(workspace, 0);
+    complete_restart(workspace, devnet, CONSENT);
+    submit_transfer(workspace, 0, "");
+}
+
+fn list_grants(workspace: &Workspace, member: u16) -> Value {
+    let list = format!("grant list {CLUSTER} --member {member} --role owner");
+    workspace.expect_json(0, &list)["grants"].take()
+}
+
+#[test]
+fn repeat_of_a_creation_that_renewed_gives_a_lock_only_under_its_earlier_id() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let (mut devnet, _) = start_with_backup(&workspace);
+    let [mandate, lock] = [(1, false), (2, true)].map(|it| give_grant(&workspace, it.0, it.1));
+    replace_backup(&workspace);
+    let creations =
+        [1, 2].map(|account| format_creation(account, "--grantee 0 --lock --key renew"));
+    creations.iter().for_each(|creation| _ = workspace.expect_json(0, creation));
+    workspace.expect_json(0, &format_end(&mandate));
+    restart_from_backup(&workspace, &mut devnet);
+
+    workspace.expect_error(2, &creations[0], REFUSAL);
+    assert_eq!(list_grants(&workspace, 1), json!([]));
+    assert_eq!(workspace.expect_json(0, &creations[1])["grant_id"], lock);
+    workspace.expect_json(0, &format_creation(1, "--grantee 0 --lock --key new"));
+}
+
+#[test]
+fn repeat_of_a_creation_that_renewed_a_mandate_of_rules_version_2_is_refused() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let mut devnet = workspace.start_devnet("--accounts 8 --rules-version 2");
+    let id = give_grant(&workspace, 1, false);
+    replace_backup(&workspace);
+    let creation = format_creation(1, "--grantee 0 --key renew");
+    assert_eq!(workspace.expect_json(0, &creation)["grant_id"], id);
+    workspace.expect_json(0, &format_end(&id));
+    restart_from_backup(&workspace, &mut devnet);
+
+    workspace.expect_error(2, &creation, REFUSAL);
+    assert_eq!(list_grants(&workspace, 1), json!([]));
+}
+
+#[test]
+fn gateway_refuses_the_repeat_of_a_rejected_creation() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let (mut devnet, _) = start_with_backup(&workspace);
+    workspace.expect_json(0, &format_creation(4, "--grantee 1"));
+    replace_backup(&workspace);
+    let (gateway, caller) = start_gateway(&workspace, CREATE);
+    let expires_at = (Timestamp::now() + SignedDuration::from_hours(48)).to_string();
+    let body = json!({ "account": 4, "grantee": 2, "expires_at": expires_at, "is_locked": true });
+    let rejection = caller.post_json("/v1/grants", "lock", &body);
+    assert_eq!(rejection["results"][0]["status"], "grant_exists");
+    // The gateway's cache has a height once a later call is saved.
+    caller.post_json("/v1/accounts", "open", "");
+    drop(gateway);
+    restart_from_backup(&workspace, &mut devnet);
+
+    let (_gateway, caller) = start_gateway(&workspace, RESTART);
+    caller.wait_until_ready();
+    let refusal = caller.post_once("/v1/grants?wait_ms=60000", "lock", &body);
+    assert!(refusal["code"] == "request_conflict", "{refusal}");
+    assert_eq!(list_grants(&workspace, 0), json!([]));
+    assert_eq!(caller.post_json("/v1/grants", "new", &body)["results"][0]["status"], "applied");
+}
+
+#[test]
+fn repeat_on_another_host_does_not_create_a_grant_that_the_quorum_has_ended() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let (mut devnet, _) = start_with_backup(&workspace);
+    let creation = format_creation(1, "--grantee 0 --lock --key create");
+    let id = workspace.expect_json(0, &creation)["grant_id"].take();
+    apply_change(&workspace, &format!("--end-grant {}", id.as_str().unwrap()));
+    workspace.expect_json(0, &format!("revoke-key {CLUSTER} --member 2"));
+    lose_later_heights(&workspace, &devnet);
+    propose_with_changes_of(&workspace, 2);
+    complete_restart(&workspace, &mut devnet, CONSENT);
+    submit_transfer(&workspace, 0, "");
+
+    let profile = create_profile(&workspace, &devnet, "other-host", 1);
+    assert_eq!(
+        workspace.expect_json(1, &creation.replace(CLUSTER, &profile))["status"],
+        "no_grant"
+    );
+    assert_eq!(list_grants(&workspace, 1), json!([]));
+}
