@@ -364,8 +364,8 @@ fn listed_debit_names_a_payer_only_if_a_grant_permitted_it() {
 
 #[test]
 fn query_that_refuses_a_large_backlog_indexes_none_of_it_and_still_indexes_a_small_one() {
-    let ledger = Ledger::generate(60, 1200);
-    let validator = super::validator::Validator::new(&ledger, 2..61, 60);
+    let ledger = Ledger::generate(160, 600);
+    let validator = super::validator::Validator::new(&ledger, 2..161, 160);
     let (history, directory) = (&validator.storage.store.history, TempDir::new().unwrap());
     // No worker maintains this index.
     let index =
@@ -373,13 +373,13 @@ fn query_that_refuses_a_large_backlog_indexes_none_of_it_and_still_indexes_a_sma
     let find_shortfall = |last_height, backlog| {
         index.collect_view_with(history, Height(last_height), |_, _| false, backlog).shortfall
     };
-    let shortfall = find_shortfall(60, Backlog::Refuse);
+    let shortfall = find_shortfall(160, Backlog::Refuse);
     assert!(
-        matches!(shortfall, Some(StorageError::Indexing { height: Height(60) })),
+        matches!(shortfall, Some(StorageError::Indexing { height: Height(160) })),
         "{shortfall:?}"
     );
     assert!(index.collect_all_parts().1.is_empty());
-    for (last_height, backlog) in [(50, Backlog::Index), (60, Backlog::Refuse)] {
+    for (last_height, backlog) in [(150, Backlog::Index), (160, Backlog::Refuse)] {
         let shortfall = find_shortfall(last_height, backlog);
         assert!(
             matches!(shortfall, Some(StorageError::Missing { height: Height(1) })),
