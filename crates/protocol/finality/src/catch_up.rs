@@ -30,6 +30,9 @@ const STARVED_STATE_SYNC_LAG: u64 = 128;
 /// The request repeats, because an attempt fails while the peers are unreachable. After this long
 /// without a new height, one refusal is enough to start it.
 const STATE_SYNC_INTERVAL_MS: u64 = 2000;
+/// It repeats this soon once a quarter more peers are usable. When a partition ends, the first attempt
+/// reaches mostly the peers that were cut off too, and they offer nothing new.
+const RECONNECTED_STATE_SYNC_INTERVAL_MS: u64 = 500;
 
 #[derive(Default)]
 pub struct CatchUp {
@@ -50,7 +53,8 @@ pub struct CatchUp {
     answered_height: Height,
     /// Peers that no longer hold the next height.
     refusals: BTreeSet<ValidatorIndex>,
-    state_sync: Throttle,
+    /// The time of the last request for a state sync, and the number of usable peers then.
+    last_state_sync: Option<(u64, usize)>,
     /// The lag at the last comparison, unless it has been small since, and the time of the next.
     compared_lag: Option<(u64, Throttle)>,
 }
@@ -167,11 +171,25 @@ impl CatchUp {
             _ => (peers.usable().as_slice().len() / 3).min(8),
         };
         if (self.refusals.len() > tolerated_refusals || lag > STATE_SYNC_LAG || is_starved)
-            && self.state_sync.try_acquire(now, STATE_SYNC_INTERVAL_MS)
+            && self.try_request_state_sync(now, peers.usable().as_slice().len())
         {
             actions.push(CatchUpAction::StartStateSync);
         }
         actions
+    }
+
+    fn try_request_state_sync(&mut self, now: Time, peer_count: usize) -> bool {
+        let is_due = self.last_state_sync.is_none_or(|(request_ms, last_count)| {
+            let interval_ms = match 4 * peer_count > 5 * last_count {
+                true => RECONNECTED_STATE_SYNC_INTERVAL_MS,
+                false => STATE_SYNC_INTERVAL_MS,
+            };
+            now.since(request_ms) >= interval_ms
+        });
+        if is_due {
+            self.last_state_sync = Some((now.monotonic_ms, peer_count));
+        }
+        is_due
     }
 
     /// Returns true once for each interval in which a large `lag` has not fallen.

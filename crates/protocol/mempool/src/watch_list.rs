@@ -133,7 +133,8 @@ impl WatchList {
         deadlines: &Deadlines,
     ) -> WatchActions {
         let mut actions = WatchActions::default();
-        if !self.timer.try_acquire(now, deadlines.timeout_ms / POLLS_PER_TIMEOUT) {
+        let poll_interval_ms = deadlines.timeout_ms / POLLS_PER_TIMEOUT;
+        if !self.timer.try_acquire(now, poll_interval_ms) {
             return actions;
         }
         self.remove_completed(now, history);
@@ -142,8 +143,9 @@ impl WatchList {
         let (clock_ms, slot) = (deadlines.clock.read_ms(now), Complaint::compute_slot(now.unix_ms));
         let due_ms = clock_ms + 1000 * total_cost / deadlines.total_share.max(1);
         // Under a backlog every validator reports. One frame then names the reports of a whole wait.
+        // It leaves at the last poll before that wait ends, so the leader has the whole deadline.
         let has_due_notice = self.watches.values().flatten().any(|watch| {
-            clock_ms >= watch.timing.map_or(due_ms, |timing| timing.due_ms)
+            clock_ms + poll_interval_ms > watch.timing.map_or(due_ms, |timing| timing.due_ms)
                 && !watch.has_sent_notice
                 && !watch.is_ordered(history)
         });

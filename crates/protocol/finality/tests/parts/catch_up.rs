@@ -317,3 +317,18 @@ fn finalized_height_verifies_with_a_proof_that_a_later_key_has_signed() {
     };
     assert!(!committee.contains(proof.signer), "the stored proof names an unverified signer");
 }
+
+#[test]
+fn f4_state_sync_is_requested_again_soon_after_the_links_of_a_partition_open() {
+    let mut follower = Follower::new(0, 1000);
+    let mut count_state_syncs = |usable_count, monotonic_ms| {
+        for peer in 1..=PEER_COUNT {
+            follower.peers.usable.set_available(ValidatorIndex(peer), peer <= usable_count);
+        }
+        follower.poll_requests(monotonic_ms);
+        follower.state_sync_count
+    };
+    let polls =
+        [(8, 0), (PEER_COUNT, 499), (PEER_COUNT, 500), (PEER_COUNT, 2499), (PEER_COUNT, 2500)];
+    assert_eq!(polls.map(|(count, time_ms)| count_state_syncs(count, time_ms)), [1, 1, 2, 2, 3]);
+}

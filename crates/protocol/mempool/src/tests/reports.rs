@@ -145,7 +145,7 @@ fn r4_every_report_at_the_honest_rate_is_watched_until_its_deadline() {
     for index in 0..20 {
         assert!(fixture.handle_report(500 * index, &[create_request(0, index.into(), 100)]));
         let counts = [0, 100, 400].map(|age_ms| fixture.count_actions(500 * index + age_ms));
-        assert_eq!(counts.map(|(notice_count, _)| notice_count), [0, 1, 0]);
+        assert_eq!(counts.map(|(notice_count, _)| notice_count), [1, 0, 0]);
         assert!(counts[2].1 >= usize::from(index >= 1), "report {index}");
     }
 }

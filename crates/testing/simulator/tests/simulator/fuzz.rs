@@ -35,7 +35,12 @@ fn decoders_survive_mutations_of_every_kind_of_message() {
     let mut greedy = Scenario::new(0, 40);
     (greedy.workload.greedy_member_count, greedy.workload.requests_per_second) = (1, 2000);
     greedy.workload.end_ms = 1000;
-    let reports = (large.into_iter().chain([greedy, lossy.with_faulty_leaders(0)]))
+    // The leader pulls only a report that has not reached it.
+    let mut pulling =
+        Scenario::new(0, 7).with_adversaries(Kind::Colluding, 0).with_faulty_leaders(0);
+    pulling.collusion = "sends_equal_reports=1,report_operation_count=1".parse().unwrap();
+    (pulling.workload.end_ms, pulling.prover.proof_bytes) = (4000, 64);
+    let reports = (large.into_iter().chain([greedy, pulling, lossy.with_faulty_leaders(0)]))
         .chain(scenarios)
         .map(|scenario| run_scenario(&scenario));
     let samples: Vec<_> = reports.flat_map(|report| report.unwrap().sample_frames).collect();
