@@ -143,9 +143,13 @@ pub enum UnsentReason {
     )]
     Release1MayPay,
     #[error(
-        "a restart has discarded this key's call, which was rejected, or gave or renewed a grant that has since \
-         ended. A repeat would give another grant, which no repeated end removes, so nothing is sent. If you need \
-         that grant, create it under a new key"
+        "a restart has discarded this key's call, of which the ledger had rejected an operation. A repeat could \
+         apply that beside its retry, so nothing is sent. Send what had applied, if anything, under a new key"
+    )]
+    DiscardedRejection,
+    #[error(
+        "a restart has discarded this key's call, whose grant has ended or would get another id. No repeated end \
+         would remove it, so nothing is sent. If you need that grant, create it under a new key"
     )]
     DiscardedGrant,
     /// A refusal follows, so [`Submitter::wait_for_resolution`](crate::Submitter::wait_for_resolution) never

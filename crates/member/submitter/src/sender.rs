@@ -17,6 +17,7 @@ use tokio::time::{Instant, interval_at, sleep, sleep_until, timeout};
 
 use crate::budget::{BUDGET_GUARD_COUNT, BudgetGuard, GuardSlot, send_budget_groups};
 use crate::cache::LaneCursor;
+use crate::discarded_calls::RepeatCheck;
 use crate::{
     Annotation, Budget, CallRecord, PendingCall, Resolution, Result, State, Submission,
     UnsentReason, sum_amounts,
@@ -247,10 +248,13 @@ async fn select_calls(
         let submission = call.submission();
         let is_missed = state.has_missed_deadline(submission, checked);
         let outdated = Resolution::Expired(UnpaidProof::from_conflict(checked.height));
-        let changes_grant = state.changes_discarded_grant(submission, checked.height).await?;
-        let discarded = Resolution::Unsent(UnsentReason::DiscardedGrant);
+        let repeat = state.check_repeat(submission, checked.height).await?;
+        let refusal = match repeat {
+            RepeatCheck::Refused(reason) if !is_missed => Some(Resolution::Unsent(reason)),
+            _ => None,
+        };
         let resolution = (state.find_unsent_resolution(call.accepted(), checked, spent)?)
-            .or((changes_grant == Some(true) && !is_missed).then_some(discarded))
+            .or(refusal)
             .or((has_row_conflict == Some(true) && !is_missed).then_some(outdated));
         let expiry_ms = state.select_expiry_ms(call.accepted(), checked);
         let guard_calls = submission.extension.guard.create_calls(submission.key);
@@ -271,7 +275,8 @@ async fn select_calls(
             // wrong clock. A validator may still hold its request, so the result is unknown.
             resolutions.push((call, None));
         } else if (is_missed
-            || has_row_conflict.and(changes_grant).is_some()
+            || has_row_conflict.is_some()
+                && repeat == RepeatCheck::Allowed
                 && !state.needs_later_time(call.accepted(), checked)
                 && submission.limit.is_none_or(|(_, limit)| total <= limit.0))
             && guard_count + keys.len() + call_keys.clone().count() <= MAX_REQUEST_CALLS

@@ -161,7 +161,7 @@ impl KeyCache {
             let stored = StoredKey::decode(&value)?;
             if stored.get_height() > height {
                 updates.push((key.to_vec(), None));
-                if stored.into_record().is_some_and(|record| record.may_have_grant()) {
+                if stored.into_record().is_some_and(|record| record.may_restrict_repeat()) {
                     updates.push((Table::Discarded.encode_key(&key[1..]), Some(value.to_vec())));
                 }
             } else if let Some(mut record) = stored.into_record() {

@@ -72,7 +72,7 @@ enum Table {
     KeylessHistory,
     /// The time prefix below which keys were examined for dropping their results.
     DropCursor,
-    /// Key digest to the [`CallRecord`] that a restart has discarded, if that may have a grant.
+    /// Key digest to the [`CallRecord`] that a restart has discarded, if that may restrict a repeat.
     Discarded,
 }
 

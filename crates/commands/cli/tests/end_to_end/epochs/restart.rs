@@ -2,7 +2,7 @@
 
 mod numbers;
 mod quotas;
-mod repeated_grants;
+mod repeated_keys;
 mod state;
 
 use super::{CLUSTER, audit_ledger, rotate_key, submit_transfer, wait_until_voting};

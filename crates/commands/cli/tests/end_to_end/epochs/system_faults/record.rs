@@ -61,8 +61,12 @@ struct Record<'a> {
     creators: HashMap<String, usize>,
     /// By account: the id of its live grant. The restart that discards heights ends them all.
     live_ids: HashMap<u64, String>,
-    /// The index of each end that applied. It is there twice if its repeat applied after the restart.
-    applied_ends: Vec<usize>,
+    /// By account: the index of the last call that created or renewed its grant.
+    last_creations: HashMap<u64, usize>,
+    /// The index of each end that applied, with that of the last creation before it.
+    applied_ends: Vec<(usize, usize)>,
+    /// The indexes of the calls that were rejected in discarded heights.
+    discarded_rejections: Vec<usize>,
     is_restarted: bool,
 }
 
@@ -109,6 +113,9 @@ impl Record<'_> {
     fn send_call(&mut self, index: usize) {
         let (key, call) = (format!("key-{index}"), self.calls[index].0.clone());
         let caller = &self.gateways.choose(&mut self.rng).unwrap().1;
+        if self.discarded_rejections.contains(&index) {
+            return self.expect_refused_repeat(caller, index);
+        }
         let post_transfer = |mut transfer: Value| {
             (transfer["amount"], transfer["reference"]) =
                 ((index + 1).to_string().into(), key.as_str().into());
@@ -155,6 +162,7 @@ impl Record<'_> {
                     // Only the key that created an id creates it again.
                     None => assert_eq!(*self.creators.entry(id.clone()).or_insert(index), index),
                 }
+                self.last_creations.insert(account, index);
                 self.grants.push((id, account))
             }
             Call::End { grant_id, account } => {
@@ -169,13 +177,32 @@ impl Record<'_> {
                 assert_eq!(is_applied, expected_id.is_some(), "{result}");
                 if is_applied {
                     self.live_ids.remove(&account);
-                    self.applied_ends.push(index);
+                    self.applied_ends.push((index, self.last_creations[&account]));
                 }
             }
             Call::Debit { grant_id, account } => {
                 assert_eq!(is_applied, self.live_ids.get(&account) == Some(&grant_id), "{result}")
             }
             Call::Pay { .. } => {}
+        }
+    }
+
+    fn expect_refused_repeat(&self, caller: &Caller, index: usize) {
+        let key = format!("key-{index}");
+        match &self.calls[index].0 {
+            Call::End { grant_id, account } => {
+                let end =
+                    format!("grant end {CLUSTER} --member {} --grant-id {grant_id}", account % 4);
+                self.workspace.expect_error(2, &format!("{end} --key {key}"), "had rejected");
+            }
+            Call::Debit { grant_id, account } => {
+                let amount = (index + 1).to_string();
+                let transfer = json!({ "from": account, "to": 0, "grant_id": grant_id, "amount": amount, "reference": key });
+                let body = json!({ "transfers": [transfer] });
+                let refusal = caller.post_once("/v1/transfers?wait_ms=60000", &key, body);
+                assert_eq!(refusal["code"], "request_conflict", "{refusal}");
+            }
+            call => panic!("{call:?} was rejected"),
         }
     }
 
@@ -236,7 +263,9 @@ fn record_across_a_discarding_restart_and_a_time_repair_pays_each_key_once_to_it
         grants: Vec::new(),
         creators: HashMap::new(),
         live_ids: HashMap::new(),
+        last_creations: HashMap::new(),
         applied_ends: Vec::new(),
+        discarded_rejections: Vec::new(),
         is_restarted: false,
     };
     record.start_gateways(CREATE);
@@ -252,6 +281,13 @@ fn record_across_a_discarding_restart_and_a_time_repair_pays_each_key_once_to_it
     let submit = format!("submit {CLUSTER} --transfers rows.csv --key march --allow-partial");
     workspace.expect_json(1, &format!("{submit} --rejected rejected.csv"));
 
+    // Both key caches then have every discarded result.
+    for (index, (_, caller)) in record.gateways.iter().enumerate() {
+        let body = json!({ "transfers": [{ "from": 0, "to": 4, "amount": "1" }] });
+        for step in 0..2 {
+            caller.post_json("/v1/transfers", &format!("last-{index}-{step}"), &body);
+        }
+    }
     record.gateways.clear();
     halt_ledger(&workspace, &devnet, submit_transfer(&workspace, 3, ""), &[0, 1, 2, 3]);
     propose_restart(&workspace, 0);
@@ -272,7 +308,14 @@ fn record_across_a_discarding_restart_and_a_time_repair_pays_each_key_once_to_it
         &format!("submit {CLUSTER} --transfers rejected.csv"),
         "nothing was paid",
     );
-    record.calls[kept_count..].iter_mut().for_each(|call| call.1 = None);
+    for (index, (_, result)) in record.calls.iter_mut().enumerate().skip(kept_count) {
+        if result.take_if(|(status, _)| status == "applied").is_none() {
+            record.discarded_rejections.push(index);
+        }
+    }
+    // The restart has ended each other grant, so that its end gets `no_grant`.
+    let mut expected_ends = std::mem::take(&mut record.applied_ends);
+    expected_ends.retain(|&(_, creation)| creation >= kept_count);
     let discarded_live_ids = std::mem::take(&mut record.live_ids);
     record.is_restarted = true;
     record.start_gateways(RESTART);
@@ -281,7 +324,8 @@ fn record_across_a_discarding_restart_and_a_time_repair_pays_each_key_once_to_it
         assert!(discarded_live_ids.contains_key(account), "account {account} has an ended grant");
     }
     // With another seed, the discarded heights may end no grant that they created.
-    assert!(seed != 1 || !record.applied_ends.iter().all_unique(), "no repeated end applied");
+    assert!(seed != 1 || !expected_ends.is_empty(), "no repeated end must apply");
+    assert_eq!(record.applied_ends, expected_ends);
     record.make_calls(2);
     record.check_transfers(&mut mirror);
 

@@ -1,4 +1,4 @@
-//! After a restart, a repeated key gives no grant that the discarded heights had rejected or ended.
+//! After a restart, a repeated key applies nothing that the discarded heights had rejected or ended.
 
 use jiff::{SignedDuration, Timestamp};
 use serde_json::{Value, json};
@@ -65,6 +65,24 @@ fn repeat_of_a_creation_that_renewed_a_mandate_of_rules_version_2_is_refused() {
 
     workspace.expect_error(2, &creation, REFUSAL);
     assert_eq!(list_grants(&workspace, 1), json!([]));
+}
+
+#[test]
+fn rejected_transfer_and_its_retry_pay_once_after_their_repeats() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let (mut devnet, _) = start_with_backup(&workspace);
+    let invoice = format!("transfer {CLUSTER} --from 1 --to 2 --amount 1500000000");
+    let [attempt, retry] =
+        ["attempt", "retry --repeat"].map(|key| format!("{invoice} --key {key}"));
+    let deposit = format!("transfer {CLUSTER} --from 2 --to 1 --amount 900000000 --key deposit");
+    assert_eq!(workspace.expect_json(1, &attempt)["status"], "insufficient_funds");
+    workspace.expect_json(0, &deposit);
+    workspace.expect_json(0, &retry);
+    restart_from_backup(&workspace, &mut devnet);
+
+    workspace.expect_json(0, &deposit);
+    workspace.expect_error(2, &attempt, REFUSAL);
+    workspace.expect_json(0, &retry);
 }
 
 #[test]

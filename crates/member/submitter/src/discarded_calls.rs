@@ -1,0 +1,100 @@
+//! Keeps the repeat of a key that a restart has discarded from doing more than its first call did.
+//!
+//! The ledger has no record of that call, and members repeat theirs in any order. So the cache keeps each
+//! discarded result that a repeat could exceed: a rejection, which the caller may have retried under a new key,
+//! and a grant, whose repeated ends name its id.
+
+use std::time::Duration;
+
+use silverbrook_types::{Denial, GrantId, Height, Operation, Outcome, Timeline};
+
+use crate::{CallRecord, Result, State, Submission, UnsentReason};
+
+const READ_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// What a discarded result allows.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum RepeatCheck {
+    Allowed,
+    Refused(UnsentReason),
+    /// The grants cannot be read now.
+    Undecided,
+}
+
+impl CallRecord {
+    /// Whether the cache keeps this record once it is discarded.
+    pub(crate) fn may_restrict_repeat(&self) -> bool {
+        self.has_revocable_rejection()
+            || self.outcomes.iter().any(|it| matches!(it, Outcome::Granted(_)))
+    }
+
+    /// Whether a rejected transfer or grant operation could apply to another state.
+    fn has_revocable_rejection(&self) -> bool {
+        self.outcomes.iter().any(|outcome| match outcome {
+            Outcome::Denied(denial) => *denial != Denial::RetiredAccount,
+            Outcome::InsufficientFunds | Outcome::UnknownAccount => true,
+            Outcome::Applied
+            | Outcome::Invalid
+            | Outcome::NotOwner
+            | Outcome::LinkedFailed
+            | Outcome::Opened(_)
+            | Outcome::QuotaExceeded
+            | Outcome::Granted(_)
+            | Outcome::Ended(_) => false,
+        })
+    }
+}
+
+impl State {
+    /// Compares `submission` with the discarded call of its key, at `height` or a later one.
+    pub(crate) async fn check_repeat(
+        &self,
+        submission: &Submission,
+        height: Height,
+    ) -> Result<RepeatCheck> {
+        let mut record = None;
+        if self.client.epochs().get_timeline() != Timeline::default() && !submission.is_refusal() {
+            for key in submission.iterate_keys() {
+                record = record.or(self.cache.read_discarded_record(key)?);
+            }
+        }
+        Ok(match record {
+            None => RepeatCheck::Allowed,
+            Some(record) if record.has_revocable_rejection() => {
+                RepeatCheck::Refused(UnsentReason::DiscardedRejection)
+            }
+            Some(record) => self.check_repeated_grants(submission, record.outcomes, height).await,
+        })
+    }
+
+    async fn check_repeated_grants(
+        &self,
+        submission: &Submission,
+        outcomes: Vec<Outcome>,
+        height: Height,
+    ) -> RepeatCheck {
+        let (operations, refusal) =
+            (submission.operations(), RepeatCheck::Refused(UnsentReason::DiscardedGrant));
+        for (offset, (operation, outcome)) in operations.iter().zip(outcomes).enumerate() {
+            let (Some(terms), Outcome::Granted(id)) = (operation.get_grant_terms(), outcome) else {
+                continue;
+            };
+            let new_id =
+                GrantId::compute_for_call(self.signer.member(), submission.key, terms, offset);
+            // The end of an id with these parties applies to their later mandate, but never to a lock.
+            let keeps_ends = matches!(operation, Operation::RenewGrant { .. })
+                || new_id.with_terms(terms) == id
+                || !terms.is_locked && id.with_terms(terms) == id;
+            if self.client.epochs().get_latest().members.is_ended_by_kept_seal(id) {
+                return refusal;
+            } else if !keeps_ends {
+                match self.client.get_grant(id, height, READ_TIMEOUT).await {
+                    Ok(Some(_)) => {}
+                    Ok(None) => return refusal,
+                    Err(_) => return RepeatCheck::Undecided,
+                }
+            }
+        }
+        RepeatCheck::Allowed
+    }
+}
