@@ -6,6 +6,6 @@
 
 **Cause.** `retention` was written with version 4, which release 2 refuses.
 
-**Fix.** Its encoding has never changed, so a prune writes it with version 1.
+**Fix.** A prune [keeps everything](operator-prune-converts-earlier-data-dir.md) until a validator of its release has started in the directory.
 
-**Test.** `prune_writes_a_retention_that_a_running_validator_of_any_release_reads`.
+**Test.** `prune_and_refill_write_nothing_into_the_directory_of_an_earlier_release`.

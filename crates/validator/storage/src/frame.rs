@@ -47,6 +47,7 @@ pub(crate) struct FrameReader {
     path: PathBuf,
     file: File,
     salt: u64,
+    pub version: u16,
 }
 
 pub(crate) struct FrameWriter {
@@ -64,7 +65,7 @@ impl FrameReader {
     pub fn open(directory: &Directory, name: &str) -> Result<Self> {
         let path = directory.path.join(name);
         let file = File::open(&path).context("open", &path)?;
-        let reader = Self { path, file, salt: 0 };
+        let reader = Self { path, file, salt: 0, version: 0 };
         let bytes = reader.read_bytes(0, FILE_HEADER_BYTES as usize)?;
         let (header, checksum): (FileHeader, u32) = reader.decode(&bytes, 0)?;
         let FileHeader { magic, version, epoch, genesis_root, salt } = header;
@@ -76,7 +77,7 @@ impl FrameReader {
             let expected = directory.genesis_root;
             Err(StorageError::OtherLedger { path: reader.path, actual: genesis_root, expected })
         } else {
-            Ok(Self { salt, ..reader })
+            Ok(Self { salt, version, ..reader })
         }
     }
 

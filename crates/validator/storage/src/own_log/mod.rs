@@ -39,8 +39,9 @@ use self::segment::{Segment, SegmentName};
 pub(crate) use self::worker::{LiveLog, extend_own_log};
 use crate::disk::Directory;
 use crate::error::tolerate_loss;
-use crate::frame::{read_value, write_value};
+use crate::frame::{FILE_VERSION, FrameReader, read_value, write_value};
 use crate::history::History;
+use crate::storage::MARKER_NAME;
 use crate::{Result, StorageError};
 
 pub(crate) const OWN_LOG_NAME: &str = "own-log";
@@ -74,9 +75,14 @@ impl OwnLog {
         Self { directory: root.get_child(OWN_LOG_NAME), member, table: RwLock::default() }
     }
 
-    /// Returns `None` if no validator has recorded its member in the directory of `history`.
+    /// Returns `None` if no validator of this format has recorded its member in the directory of `history`.
+    /// One of an earlier format would refuse each file that a prune or a refill writes.
     fn open(history: &History) -> Result<Option<Self>> {
-        let Some(member) = read_member(&history.root)? else { return Ok(None) };
+        let marker = tolerate_loss(FrameReader::open(&history.root, MARKER_NAME))?;
+        let is_current = marker.is_none_or(|marker| marker.version == FILE_VERSION);
+        let Some(member) = read_member(&history.root)?.filter(|_| is_current) else {
+            return Ok(None);
+        };
         let log = Self::new(&history.root, member);
         log.reload_segments(history).map(|()| Some(log))
     }

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use silverbrook_types::*;
 
 use super::fixture::*;
+use super::validator::{PRUNE_ALL, Validator};
 use crate::codec::{decode_batch, encode_batch};
 use crate::*;
 
@@ -140,4 +141,21 @@ fn snapshot_is_due_by_operations_only_after_the_minimum_interval() {
 fn larger_ledger_has_more_operations_between_snapshots() {
     let counts = [0, 12_000_000, 30_000_000].map(crate::count_snapshot_operations);
     assert_eq!(counts, [3_000_000, 3_000_000, 7_500_000]);
+}
+
+#[test]
+fn prune_and_refill_write_nothing_into_the_directory_of_an_earlier_release() {
+    let ledger = Ledger::generate(60, 1);
+    let validator = Validator::new(&ledger, 1..61, 55);
+    let mut marker =
+        frame::FrameWriter::create_with_version(&validator.storage.store.root, 5).unwrap();
+    marker.append_frame(&[]).unwrap();
+    marker.publish("ledger").unwrap();
+    let summary = validator.archive_and_prune(PRUNE_ALL);
+    assert_eq!((summary.pruned_heights, summary.limited_by), (0, PruneLimit::OwnLog));
+    let (data, archives) = (validator.directory.path(), validator.archives.path());
+    let result = refill_own_log(data, &ledger.epochs, archives, IGNORE_PROGRESS);
+    assert!(matches!(result, Err(StorageError::UnknownOwnMember)), "{result:?}");
+    assert!(["retention", "own-log"].iter().all(|name| !data.join(name).exists()));
+    assert!(validator.reopen().archive_and_prune(PRUNE_ALL).pruned_heights > 0);
 }
