@@ -1,18 +1,19 @@
 //! One call: its admission, its request body, its handler and the accounting of its response.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::body::{Body, HttpBody};
 use axum::extract::{DefaultBodyLimit, Request};
 use axum::http::header::CONTENT_LENGTH;
 use axum::http::request::Parts;
-use axum::http::{HeaderName, HeaderValue};
+use axum::http::{HeaderName, HeaderValue, Version};
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use http_body_util::BodyExt;
 use hyper::body::Incoming;
 use silverbrook_api::{ErrorCode, Problem};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 use tower_service::Service;
 
 use crate::permits::CallPermit;
@@ -26,6 +27,9 @@ const MESSAGE_OVERHEAD_BYTES: usize = 2 << 10;
 pub(crate) const BYTES_PER_PERMIT: usize = 2 << 10;
 /// A shorter response to a read is never replaced by a refusal.
 const MIN_REFUSABLE_BYTES: u64 = 8 << 10;
+/// All connections of HTTP/1.1 together discard this much of refused bodies in each `DISCARD_INTERVAL`.
+const DISCARD_BYTES: usize = 128 << 10;
+const DISCARD_INTERVAL: Duration = Duration::from_millis(2);
 
 /// Bytes that stay charged until hyper has written or dropped them.
 struct ChargedBytes {
@@ -53,16 +57,27 @@ impl Context {
             // A refused call's body is read too. Otherwise its HTTP/1.1 connection would be reset,
             // which can discard the refusal, and h2 would retain its stream.
             let is_read = head.method.is_safe();
-            let body = self.read_body(body, charge, admission.is_ok() && !is_read).await;
+            // A body that exceeds its caller's share is refused before it takes any memory.
+            let declared_bytes = body.size_hint().exact().map(|length| length as usize);
+            let declared_bytes =
+                declared_bytes.filter(|&it| !is_read && it <= self.registry.limits.max_body_bytes);
+            let admission = admission.and_then(|class| {
+                Ok((class, self.acquire_body_permit(class, &head, declared_bytes.unwrap_or(0))?))
+            });
+            let is_retained = admission.is_ok() && !is_read;
+            let body = self.read_body(body, charge, is_retained, head.version).await;
             let credential_check = head.extensions.remove::<CredentialCheck>();
             let start_handler = || {
-                let (class, body) = (admission?, body?);
+                let ((class, body_permit), body) = (admission?, body?);
                 if is_read {
                     self.check_unsent_bytes(&call.0)?;
                 }
                 let permit = (
                     self.acquire_permit(class, peer, &head, head_bytes)?,
-                    self.acquire_body_permit(class, &head, body.capacity())?,
+                    match declared_bytes {
+                        Some(_) => body_permit,
+                        None => self.acquire_body_permit(class, &head, body.capacity())?,
+                    },
                 );
                 let mut request = Request::from_parts(head, Body::from(body));
                 DefaultBodyLimit::disable().apply(&mut request);
@@ -94,6 +109,7 @@ impl Context {
         mut body: Incoming,
         mut charge: Charge,
         is_retained: bool,
+        version: Version,
     ) -> Result<Vec<u8>, Problem> {
         let limits = &self.registry.limits;
         let read_frames = async {
@@ -113,6 +129,13 @@ impl Context {
                     let old_capacity = bytes.capacity();
                     bytes.extend_from_slice(&data);
                     charge.add_bytes(bytes.capacity() - old_capacity);
+                } else if version < Version::HTTP_2 {
+                    // Otherwise a caller that repeats large calls at once takes the processor. In HTTP/2, the
+                    // pause would also stop the other calls of a load balancer's connection.
+                    for _ in (length - data.len()) / DISCARD_BYTES..length / DISCARD_BYTES {
+                        let _turn = self.discard_lock.lock().await;
+                        sleep(DISCARD_INTERVAL).await;
+                    }
                 }
             }
             bytes.shrink_to_fit();

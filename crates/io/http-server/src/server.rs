@@ -43,6 +43,8 @@ pub(crate) struct Context {
     pub body_permits: CallPermits,
     pub anonymous_permits: CallPermits,
     pub reserved_permits: CallPermits,
+    /// Held while a call waits to discard more of its body.
+    pub discard_lock: tokio::sync::Mutex<()>,
     pub is_stopping: watch::Sender<bool>,
 }
 
@@ -83,6 +85,7 @@ impl Server {
             ),
             anonymous_permits: create_anonymous_permits(),
             reserved_permits: create_anonymous_permits(),
+            discard_lock: Default::default(),
             is_stopping: watch::Sender::new(false),
         });
         // A displaced connection keeps its descriptor until its task has run.

@@ -105,3 +105,13 @@ async fn body_of_a_read_is_discarded() {
         assert!(response.ends_with(&format!("\r\n{expected_length}")), "{response}");
     }
 }
+
+#[tokio::test]
+async fn body_beyond_the_limit_of_open_bodies_is_refused_without_being_buffered() {
+    let (max_open_body_bytes, max_buffered_bytes) = (100_000, 100_000);
+    let limits = ServerLimits { max_open_body_bytes, max_buffered_bytes, ..create_limits() };
+    let test = TestServer::start(limits).await;
+    let socket = test.send_bytes(encode_post("/echo", 1 << 20, 1 << 20)).await;
+    let response = read_until_closed(socket).await;
+    assert!(response.starts_with("HTTP/1.1 503"), "{response}");
+}
