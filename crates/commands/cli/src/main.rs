@@ -11,7 +11,6 @@ mod commands;
 mod paying;
 #[cfg(test)]
 mod reference;
-mod repeated_keys;
 mod submitter;
 mod verification_state;
 

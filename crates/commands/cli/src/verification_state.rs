@@ -5,11 +5,11 @@ use std::path::{Path, PathBuf};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use silverbrook_audit::ReplayCheckpoint;
+use silverbrook_runs::LogPosition;
 use silverbrook_types::{BinaryFormat, CertifiedSeal, Digest, GenesisRoot, encode};
 
 use crate::error::{InputContext, InputError, ensure_input};
 use crate::files::{read_file, write_file};
-use crate::repeated_keys::LogPosition;
 
 const CHECKPOINT_NAME: &str = "checkpoint";
 const LOCK_NAME: &str = "verification.lock";

@@ -34,6 +34,7 @@ mod plan;
 mod prediction;
 mod programs;
 mod record;
+mod repeated_keys;
 mod replacement;
 mod row_id;
 mod run;
@@ -65,6 +66,7 @@ pub use output::{
 pub use plan::Intent;
 pub use prediction::{PayeeCache, predict_file};
 pub use record::{RunSummary, SavedCall};
+pub use repeated_keys::{KeyLog, LogPosition, Repeats};
 pub use replacement::{find_replacement, list_signature_keys};
 pub use run::{Payer, RowState, RunEnd, RunOptions, RunResult, finish_run, pay_run};
 pub use turn::Turn;

@@ -22,6 +22,7 @@ use crate::progress::Progress;
 const STORE_NAME: &str = "store";
 const ARCHIVES_NAME: &str = "archives";
 const GENESIS_NAME: &str = "genesis";
+const KEYS_NAME: &str = "keys";
 const TOKEN_NAME: &str = "token";
 const GENESIS_TIMEOUT: Duration = Duration::from_secs(60);
 const GENESIS_RETRY_DELAY: Duration = Duration::from_secs(1);
@@ -38,6 +39,10 @@ impl MirrorDirectory {
     /// The default of `archive_dir`.
     pub fn get_archive_path(&self) -> PathBuf {
         self.0.join(ARCHIVES_NAME)
+    }
+
+    pub(crate) fn get_key_log_path(&self) -> PathBuf {
+        self.0.join(KEYS_NAME)
     }
 
     pub fn get_genesis_files(&self) -> GenesisFiles {
@@ -111,7 +116,8 @@ impl MirrorDirectory {
     }
 
     fn check_unused(&self) -> Result<(), NodeError> {
-        let own_names = [STORE_NAME, ARCHIVES_NAME, GENESIS_NAME, TOKEN_NAME, "lost+found"];
+        let own_names =
+            [STORE_NAME, ARCHIVES_NAME, GENESIS_NAME, KEYS_NAME, TOKEN_NAME, "lost+found"];
         let mut entries = std::fs::read_dir(&self.0).into_iter().flatten().flatten();
         match entries.find(|entry| own_names.iter().all(|name| entry.file_name() != *name)) {
             Some(entry) if !self.get_store_path().exists() => {

@@ -11,6 +11,7 @@ mod aggregate;
 mod directory;
 mod follower;
 mod heads;
+mod key_audit;
 mod progress;
 mod server;
 mod services;

@@ -36,6 +36,7 @@ struct State {
     /// The first heights that the store has lost.
     gap: Option<Range<Height>>,
     failing_tasks: Vec<&'static str>,
+    repeated_key_count: u64,
 }
 
 #[derive(Serialize, utoipa::ToSchema)]
@@ -49,6 +50,8 @@ pub(crate) struct MirrorStatus {
     problem: Option<String>,
     /// The tasks of storage maintenance whose last run has failed. The log has the cause.
     failing_tasks: Vec<&'static str>,
+    /// The idempotency keys that have taken effect again. The log names the first.
+    pub repeated_key_count: u64,
     pub heights: MirrorHeights,
     pub finalized_timestamp_ms: u64,
 }
@@ -78,6 +81,11 @@ impl Progress {
 
     pub fn set_aggregated(&self, height: Height) {
         self.state.lock().aggregated_height = height;
+    }
+
+    /// Returns the earlier count.
+    pub fn replace_repeated_key_count(&self, count: u64) -> u64 {
+        std::mem::replace(&mut self.state.lock().repeated_key_count, count)
     }
 
     pub fn set_storage_state(&self, storage: &Storage) {
@@ -135,6 +143,7 @@ impl Progress {
             is_ready: problem.is_none(),
             problem,
             failing_tasks: state.failing_tasks.clone(),
+            repeated_key_count: state.repeated_key_count,
             heights: MirrorHeights {
                 finalized: state.finalized.height.0,
                 aggregated: state.aggregated_height.0,

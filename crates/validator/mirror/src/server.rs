@@ -239,6 +239,7 @@ async fn get_metrics(
         ("ready", "Whether the mirror has caught up", u64::from(status.is_ready)),
         ("finalized_height", "The last replayed height", status.heights.finalized),
         ("certified_height", "The validators' last height", status.heights.highest_certified),
+        ("repeated_keys", "Idempotency keys that took effect again", status.repeated_key_count),
     ] {
         registry.register(name, help, ConstGauge::new(value as i64));
     }

@@ -24,12 +24,14 @@ use tokio::task::block_in_place;
 use tokio::time::sleep;
 
 use crate::follower::{Fetcher, QUEUE_CAPACITY, replay_heights};
+use crate::key_audit::KeyAudit;
 use crate::progress::Progress;
 use crate::validators::Validators;
 use crate::{MirrorConfig, aggregate, heads, server};
 
 /// A predecessor holds the store until its threads and calls have ended.
 const LOCK_TIMEOUT: Duration = Duration::from_secs(10);
+const DAY_MS: u64 = 24 * 3_600_000;
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 pub(crate) struct Services {
@@ -220,6 +222,15 @@ fn start_threads(
     let shared = handles.clone();
     let replay = move || replay_heights(&shared, verifier, &queued, &pool);
     supervisor.spawn_thread("replayer", Priority::Serving, replay)?;
+    let retention_days = config.storage.max_history_days.map_or(u64::from(u16::MAX), u64::from);
+    let (directory, retention_ms) =
+        (config.directory.get_key_log_path(), retention_days.max(1).saturating_mul(DAY_MS));
+    let audit = KeyAudit { handles: handles.clone(), directory, retention_ms };
+    let audit_pool = supervisor.build_pool("key sort", Priority::BulkReading, 1)?;
+    supervisor.spawn_thread("key audit", Priority::BulkReading, move || {
+        audit_pool.install(|| audit.audit_keys());
+        Ok(())
+    })?;
     supervisor.spawn_task("height poll", &runtime, heads::poll_next_heights(handles.clone()));
     supervisor.spawn_task("height sample", &runtime, heads::sample_heights(handles.clone()));
     supervisor.spawn_task("epoch refresh", &runtime, heads::refresh_epochs(handles.clone()));

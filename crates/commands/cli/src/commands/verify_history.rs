@@ -14,6 +14,7 @@ use silverbrook_api::create_csv_writer;
 use silverbrook_audit::{HistoryError, HistoryVerifier, RuleViolation};
 use silverbrook_cli_support::genesis_directory::ACCOUNTS_FILE;
 use silverbrook_cli_support::output_guard::has_header;
+use silverbrook_runs::{KeyLog, LogPosition, Repeats};
 use silverbrook_state::State;
 use silverbrook_storage as storage;
 use silverbrook_types::{
@@ -24,7 +25,6 @@ use silverbrook_types::{
 use super::dump_history::TransferRow;
 use crate::error::{InputContext, InputError, ensure_input};
 use crate::files::{OutputFile, print_json, read_file, read_json};
-use crate::repeated_keys::{KeyLog, LogPosition, RepeatedKey, Repeats};
 use crate::verification_state::{Checkpoint, StateDirectory};
 
 const KEY_LOG_ERROR: &str = "cannot use the files of the keys, in --state-dir or else TMPDIR";
@@ -328,11 +328,8 @@ impl<'a> Verification<'a> {
     fn finish(mut self) -> anyhow::Result<Report> {
         self.progress.finish_and_clear();
         let Repeats { count, earliest } = self.key_log.find_repeats().context(KEY_LOG_ERROR)?;
-        if let Some(RepeatedKey { height, index, member, first_height }) = earliest {
-            let message = format!(
-                "operation {index} at height {height} repeats an idempotency key or request id that \
-                 member {member} used at height {first_height}; repeats in all: {count}"
-            );
+        if let Some(earliest) = earliest {
+            let message = format!("{earliest}; repeats in all: {count}");
             if !self.arguments.allow_repeated_keys {
                 bail!("{message}; all other checks passed, and --allow-repeated-keys accepts this");
             }

@@ -29,7 +29,7 @@ impl Mirror {
         Self::start_with_token(workspace, &format!("{arguments}{access}"))
     }
 
-    fn start_with_token(workspace: &Workspace, arguments: &str) -> Self {
+    pub fn start_with_token(workspace: &Workspace, arguments: &str) -> Self {
         let mut process = workspace.start_command(&format!("{MIRROR} {arguments}"));
         let mut announcement = None;
         wait_until("the mirror listens", || {
@@ -353,21 +353,22 @@ fn mirror_equals_the_honest_validators_although_one_lies() {
 }
 
 #[test]
-#[ignore = "known failure: a mirror applies only the validators' rule, and keeps no log of keys"]
 fn mirror_detects_a_key_that_paid_twice() {
     let (_machine, workspace) = (lock_machine(), Workspace::new());
     let devnet = workspace.start_devnet("--accounts 8");
-    let mut mirror = Mirror::start(&workspace, AS_MEMBER);
+    let mirror = Mirror::start(&workspace, AS_MEMBER);
     let (sender, mut height) = (RequestSender::new(&workspace, &devnet, 0), 0);
     for _ in 0..2 {
         let call = create_payment(Some(KeyDigest::compute("test", &0)), "INV-1");
         height = sender.send_request(0, &create_request(call, height, 110_000)).unwrap().unwrap();
     }
-    let http = Client::builder().no_proxy().tls_certs_only([]).build().unwrap();
-    let url = format!("{}/v1/accounts/0?min_height={height}&wait_ms=500", mirror.url);
-    wait_until("the mirror exits or serves the second payment", || {
-        !mirror.process.is_running() || http.get(&url).send().is_ok_and(|it| it.status() == 200)
+    let message = format!("at height {height} repeats an idempotency key");
+    wait_until("the mirror reports the repeat", || mirror.process.read_log().contains(&message));
+    mirror.kill();
+    let mut mirror = Mirror::start(&workspace, AS_MEMBER);
+    mirror.wait_for_height(submit_transfer(&workspace, 0, ""));
+    wait_until("the status counts the repeat after a restart", || {
+        let status = fetch_body(&mirror.url, "/v1/status").1;
+        String::from_utf8_lossy(status.as_ref()).contains(r#""repeated_key_count":1,"#)
     });
-    let log = mirror.process.read_log();
-    assert!(log.contains("idempotency key"), "the repeat at height {height} is unreported: {log}");
 }

@@ -8,6 +8,7 @@ mod liars;
 mod mirror;
 mod quotas;
 pub mod requests;
+mod shares;
 mod system_faults;
 mod verified_height;
 

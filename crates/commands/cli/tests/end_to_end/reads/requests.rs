@@ -103,7 +103,6 @@ fn search_finds_a_number_that_was_sent_as_text_and_an_audit_finds_a_key_that_pai
 }
 
 #[test]
-#[ignore = "known failure: the log of keys omits the keys of rows"]
 fn audit_finds_a_row_key_that_paid_twice() {
     let (_machine, workspace) = (lock_machine(), Workspace::new());
     let devnet = workspace.start_devnet("--accounts 8");
@@ -121,6 +120,29 @@ fn audit_finds_a_row_key_that_paid_twice() {
         "history verify --genesis-root {root} --genesis-file net/genesis.json --archive archive"
     );
     workspace.expect_error(1, &verify, &format!("at height {height} repeats an idempotency key"));
+}
+
+#[test]
+fn audit_accepts_rows_that_were_meant_to_be_paid_again() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let devnet = workspace.start_devnet("--accounts 8");
+    let mut height = 0;
+    for month in ["january", "february"] {
+        let rows = format!("0,1,5,\n0,1,5,\n0,2,6,rent_{month}\n");
+        workspace.write_file("rows.csv", format!("from,to,amount,id\n{rows}"));
+        workspace.expect_json(
+            0,
+            &format!("submit {CLUSTER} --transfers rows.csv --key {month} --repeat"),
+        );
+        let transfer = format!("transfer {CLUSTER} --from 0 --to 3 --amount 7");
+        height = workspace.expect_json(0, &transfer)["height"].as_u64().unwrap();
+    }
+    export_archive(&workspace, height, "archive");
+    let root = devnet.get_genesis_root();
+    let verify = format!("history verify --genesis-root {root} --genesis-file net/genesis.json");
+    let report =
+        workspace.expect_json(0, &format!("{verify} --archive archive --allow-repeated-keys"));
+    assert_eq!(report["repeated_key_count"], 0);
 }
 
 #[test]

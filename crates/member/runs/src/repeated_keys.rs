@@ -3,13 +3,20 @@
 //! The ledger's rules refuse a repeat only for seconds. The keys exceed the memory, so they go to files,
 //! by period and by digest. A period is compared with itself and the one before, which is then deleted.
 
+use std::fmt;
 use std::fs::File;
 use std::io::{self, BufRead, BufReader, BufWriter, Read, Seek, Write};
 use std::path::{Path, PathBuf};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use rayon::prelude::*;
-use silverbrook_types::{Digest, FinalizedBatch, Height, Lane, MemberIndex, Outcome};
+use silverbrook_types::{
+    Digest, FinalizedBatch, Height, KeyedCall, KeyedRequest, Lane, MemberIndex, Outcome,
+};
+
+use crate::name::RunId;
+use crate::record::Header;
+use crate::row_id::IdKind;
 
 const PARTITION_COUNT: usize = 64;
 /// A larger partition is split again before it is sorted.
@@ -23,6 +30,8 @@ pub struct KeyLog {
     /// Of the current period.
     partitions: Vec<BufWriter<File>>,
     max_sorted_bytes: u64,
+    has_request_ids: bool,
+    is_cancelled: Box<dyn Fn() -> bool + Send + Sync>,
 }
 
 /// What [`KeyLog::open`] needs in order to continue.
@@ -61,6 +70,17 @@ struct KeyUse {
     timestamp_ms: u64,
 }
 
+impl fmt::Display for RepeatedKey {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { height, index, member, first_height } = self;
+        write!(
+            formatter,
+            "operation {index} at height {height} repeats an idempotency key or request id that \
+             member {member} used at height {first_height}"
+        )
+    }
+}
+
 impl LogPosition {
     /// That of an empty log. `retention_ms` is positive.
     pub fn new(retention_ms: u64) -> Self {
@@ -78,13 +98,38 @@ impl KeyLog {
     /// Drops what was appended after `position`. Fails if a file lacks any of what came before.
     pub fn open(directory: &Path, position: LogPosition) -> io::Result<Self> {
         let (directory, partitions) = (directory.to_owned(), Vec::new());
-        let mut log = Self { directory, position, partitions, max_sorted_bytes: MAX_SORTED_BYTES };
+        let mut log = Self {
+            directory,
+            position,
+            partitions,
+            max_sorted_bytes: MAX_SORTED_BYTES,
+            has_request_ids: true,
+            is_cancelled: Box::new(|| false),
+        };
         log.open_partitions().map(|()| log)
+    }
+
+    /// Logs only the keys. From rules version 2 on, a replay refuses every repeated request id.
+    #[must_use]
+    pub fn without_request_ids(self) -> Self {
+        Self { has_request_ids: false, ..self }
+    }
+
+    /// A search fails soon after `is_cancelled` returns true.
+    #[must_use]
+    pub fn with_cancellation(
+        self,
+        is_cancelled: impl Fn() -> bool + Send + Sync + 'static,
+    ) -> Self {
+        Self { is_cancelled: Box::new(is_cancelled), ..self }
     }
 
     /// Skips the requests and calls whose operations were all rejected.
     pub fn append_batches(&mut self, batches: &[&FinalizedBatch]) -> io::Result<()> {
-        let uses: Vec<_> = batches.par_iter().map(|finalized| list_uses(finalized)).collect();
+        let uses: Vec<_> = batches
+            .par_iter()
+            .map(|finalized| list_uses(finalized, self.has_request_ids))
+            .collect();
         uses.into_iter().flatten().try_for_each(|key_use| self.append_use(&key_use))
     }
 
@@ -147,6 +192,9 @@ impl KeyLog {
         depth: usize,
         repeats: &mut Repeats,
     ) -> io::Result<()> {
+        if (self.is_cancelled)() {
+            return Err(io::ErrorKind::Interrupted.into());
+        }
         let mut reader = BufReader::new(uses);
         let mut read_next = || match reader.fill_buf()? {
             [] => Ok(None),
@@ -225,7 +273,7 @@ impl KeyLog {
     }
 }
 
-fn list_uses(finalized: &FinalizedBatch) -> Vec<KeyUse> {
+fn list_uses(finalized: &FinalizedBatch, has_request_ids: bool) -> Vec<KeyUse> {
     let (height, timestamp_ms) = (finalized.header().height, finalized.header().timestamp_ms);
     let mut uses = Vec::new();
     for executed in finalized.batch.iterate_executed(&finalized.derive_outcomes()) {
@@ -236,19 +284,52 @@ fn list_uses(finalized: &FinalizedBatch) -> Vec<KeyUse> {
                 uses.push(KeyUse { digest, height, index, member, timestamp_ms });
             }
         };
-        let digest = Digest::compute("audited request id", &executed.request.key);
-        add_use(digest, executed.first_index, executed.outcomes);
-        // Keys of the other lane derive from contents, so an intended equal payment repeats them.
-        let Some((Lane::Keys, keyed)) = executed.collect_keyed_calls() else { continue };
+        if has_request_ids {
+            let digest = Digest::compute("audited request id", &executed.request.key);
+            add_use(digest, executed.first_index, executed.outcomes);
+        }
+        let Some((lane, keyed)) = executed.collect_keyed_calls() else { continue };
+        let run = match lane {
+            Lane::Keys => None,
+            Lane::Rows => match find_row_scope(&keyed) {
+                RowScope::Run(run) => run,
+                RowScope::Contents => continue,
+            },
+        };
         for call in keyed.calls {
-            add_use(
-                Digest::compute("audited key", &(member, call.key)),
-                call.first_index,
-                &call.outcomes,
-            );
+            let digest = match lane {
+                Lane::Keys => Digest::compute("audited key", &(member, call.key)),
+                Lane::Rows => {
+                    let run = run.filter(|_| !has_strict_id(&call));
+                    Digest::compute("audited row key", &(member, run, call.key))
+                }
+            };
+            add_use(digest, call.first_index, &call.outcomes);
         }
     }
     uses
+}
+
+enum RowScope {
+    /// The keys are unique in this run, or else in the lane.
+    Run(Option<RunId>),
+    /// The keys derive from contents alone, so an intended equal payment repeats them.
+    Contents,
+}
+
+fn find_row_scope(request: &KeyedRequest) -> RowScope {
+    // Format version 2 had no such calls, and an unnamed run had no id of its own.
+    let has_header_call = request.calls.iter().any(|call| call.outcomes.is_empty());
+    match Header::decode(request).map(|header| header.get_run()) {
+        Some(Some(run)) if has_header_call => RowScope::Run(Some(run)),
+        Some(_) => RowScope::Contents,
+        None => RowScope::Run(None),
+    }
+}
+
+/// Such a row is paid once, in whichever run.
+fn has_strict_id(call: &KeyedCall) -> bool {
+    matches!(borsh::from_slice(&call.annotation), Ok(IdKind::Exact(id)) if id.is_strict)
 }
 
 #[cfg(test)]
