@@ -119,7 +119,12 @@ impl ApprovedNumbers {
         record.admissions.extend(admissions);
         record.account_count = record.account_count.max(account_count);
         let path = get_record_path(directory, change.genesis_root);
-        match write_json(&path, &record) {
+        // A key from a pipe or from standard input has no directory that outlasts the command.
+        let result = match ["/dev", "/proc"].iter().any(|root| directory.starts_with(root)) {
+            true => Err(anyhow::anyhow!("{} keeps no file", directory.display())),
+            false => write_json(&path, &record),
+        };
+        match result {
             Ok(()) => _ = assign_owner(&path),
             Err(error) => {
                 tracing::warn!(

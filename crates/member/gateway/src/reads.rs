@@ -160,7 +160,7 @@ pub async fn get_account(
 
 /// List the member's accounts with their verified balances
 ///
-/// A token that is limited to accounts gets only those.
+/// A token that is limited to accounts gets only those. The empty accounts that a restart has retired are omitted.
 ///
 /// For the next page, pass `height` as `at_height` and `next_cursor` as `cursor`.
 #[utoipa::path(get, path = paths::ACCOUNTS, params(AccountListQuery),
@@ -320,6 +320,8 @@ async fn read_own_accounts(
         reader.read_accounts(LedgerPoint::Height(height)).await.map_err(describe_client_error)?;
     let own =
         table.accounts().iter().zip(0..).filter(|(content, _)| content.owner == gateway.member);
+    let members = &gateway.client.epochs().get_latest().members;
+    let own = own.filter(|&(_, id)| !members.is_retired(AccountId(id)));
     let records = own.map(|(content, id)| AccountRecord {
         account: AccountId(id),
         owner: content.owner,
