@@ -49,7 +49,11 @@ fn payment_to_a_discarded_account_reaches_no_new_owner() {
     let opened = caller.post_json("/v1/accounts", "open", json!({}));
     let accounts = [opened["results"][0]["account"].as_u64().unwrap(), open_account(2)];
     assert_eq!(accounts, [40_008, 40_009]);
-    let listed = caller.get_json("/v1/accounts?wait_ms=60000")["accounts"].take();
+    let mut listed = json!(null);
+    wait_until("the gateway lists its accounts", || {
+        listed = caller.get_json("/v1/accounts")["accounts"].take();
+        listed.is_array()
+    });
     assert_eq!([0, 1, 2].map(|index| &listed[index]["account"]), [0, 4, 40_008]);
     for retired in [8, 9, 40_007] {
         assert_eq!(workspace.expect_json(1, &format_payment(retired))["status"], "retired_account");
