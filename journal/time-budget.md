@@ -377,3 +377,33 @@ The longest waits fell. G3 is missed on 46 runs instead of 39, which 48 seeds ca
 In [five alternating pairs](../docs/performance.md#results) with equal CPU steal, commit 3484a4d6 had a p99 that was 20 to 49 ms higher than that of 798aa2b0, every time. In the three pairs without steal, the worst second of the first 10 s had
 349, 300 and 299 ms against 324, 219 and 227, and the last quarter a p99 of 235, 197 and 191 ms against 207, 206 and 214. So most of the loss is beside the genesis proof, while provers are cold.
 The allocator, the aggregation's throttle and the leader's wait for a prover all changed, and each had seemed free within the noise of three pairs. An earlier series of four pairs had too unequal steal to show anything.
+
+## One machine, by commit
+
+Five pairs had shown a p99 that was 20 to 45 ms above that of 798aa2b0. Two later benchmarks on quiet machines with AVX-512 looked for the commit: four validators, 2 million accounts, 30,000 transfers/s, and the builds in turn.
+
+| Build | p99 of a new ledger's first 15 s, five runs, ms | Median |
+| --- | --- | --- |
+| f703c747, before the work on speed | 205, 225, 215, 226, 205 | 215 |
+| 07736859, catching up | 219, 219, 212, 220, 232 | 219 |
+| 37f1dac3, memory and aggregation | 260, 224, 242, 259, 238 | 242 |
+| d905d7ab | 234, 244, 245, 237, 238 | 238 |
+| 31b53328, the wait for a fast prover | 236, 225, 224, 239, 216 | 225 |
+| c2ec05a7 | 220, 228, 229, 241, 226 | 228 |
+
+| Build, four runs | First 15 s | The next 25 s | Cores in those |
+| --- | --- | --- | --- |
+| 798aa2b0 | 240, 209, 256, 212 | 216, 212, 191, 235 | 16.0 to 17.9 |
+| c2ec05a7 | 234, 222, 227, 228 | 197, 224, 195, 212 | 15.8 to 16.6 |
+| That, with the allocator's large pages | 237, 220, 238, 230 | 193, 203, 204, 195 | 15.1 to 17.5 |
+
+- **A running ledger is no slower.** Its medians are 204 ms against 214, with overlapping ranges.
+- **A new ledger has one slow second earlier.** The worst second of its first five had a p99 of 268 to 291 ms in eight of nine runs, against 193 to 244 for the two earlier builds, which often had such a second in the next five.
+  Fifteen seconds hold 175 batches, so one slow batch sets their p99. What delays it was not traced.
+- **Two guesses were wrong:** the wait for a fast prover, and the allocator's pages. The step at 37f1dac3 did not appear when fe9de24e and 91d23591 were compared alone, with medians of 238 and 239 in five pairs.
+
+## The eleventh question
+
+The run of 12 minutes missed three aims: two honest leaders lost their terms after the power loss, honest links were paused, and a site that was cut off needed 13 to 17 s.
+Each now has a fix that only the simulator or a unit test has shown. Do they hold on 400 real validators? The same five faults run again on the full bed, because the budgets and the number of reports depend on its size.
+Then a quarter of the large bed takes rising rates of single requests, which gives the capacity that the earlier overload lacked.
