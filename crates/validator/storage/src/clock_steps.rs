@@ -45,7 +45,9 @@ impl Storage {
         let before_ms = match monitor.last_reading.replace((now, after_ms)) {
             Some((read_at, unix_ms)) => unix_ms + (now - read_at).as_millis() as u64,
             // A clock that starts behind the history has stepped back, so its correction delays no prune.
-            None => self.store.history.get_finalized().map_or(after_ms, |it| it.timestamp_ms),
+            None => {
+                after_ms.max(self.store.history.get_finalized().map_or(0, |it| it.timestamp_ms))
+            }
         };
         let steps = &mut monitor.steps;
         let had_steps = !steps.is_empty();

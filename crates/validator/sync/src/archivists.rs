@@ -70,7 +70,7 @@ impl Client<'_> {
         let Some(required_count) = count_required_holders(archivists.len()) else {
             return Ok(None);
         };
-        let (connected, mut claims) = (self.transport.list_peers(), Vec::new());
+        let (connected, mut heights) = (self.transport.list_peers(), Vec::new());
         let reachable = archivists.iter().copied().filter(|peer| connected.contains(peer));
         for group in &reachable.chunks(RESPONSE_QUEUE_CAPACITY / 2) {
             let mut asked = HashSet::<_>::from_iter(group);
@@ -81,41 +81,15 @@ impl Client<'_> {
             {
                 match response {
                     Response::ArchiveClaim(claim) if asked.remove(&peer) => {
-                        if self.storage.is_claim_of_history(claim) {
-                            claims.push((peer, claim.height));
-                        }
+                        heights.extend(
+                            self.storage.is_claim_of_history(claim).then_some(claim.height),
+                        );
                     }
                     Response::Refusal(Request::ArchiveClaim) => _ = asked.remove(&peer),
                     _ => {}
                 }
             }
         }
-        let mut heights = Vec::new();
-        for (peer, height) in claims {
-            heights.extend(self.challenge_archivist(peer, height)?.then_some(height));
-        }
         Ok(heights.into_iter().sorted().nth_back(required_count - 1))
-    }
-
-    /// Whether `archivist` supplies random heights through `claimed_height` that this validator would prune.
-    fn challenge_archivist(
-        &self,
-        archivist: ValidatorIndex,
-        claimed_height: Height,
-    ) -> Result<bool, SyncError> {
-        const CHALLENGE_COUNT: usize = 8;
-        let heights = self.storage.find_first_unpruned().0..claimed_height.next().0;
-        for _ in (0..CHALLENGE_COUNT).filter(|_| !heights.is_empty()) {
-            let height = Height(rand::random_range(heights.clone()));
-            match self.fetch_batches(
-                height..height.next(),
-                &|peer, _| peer == archivist,
-                |_| Ok(()),
-            ) {
-                Err(SyncError::MissingBatch(_)) => return Ok(false),
-                result => result?,
-            }
-        }
-        Ok(true)
     }
 }

@@ -106,13 +106,3 @@ fn archivists_without_archives_attest_no_height() {
     };
     assert_eq!(ask_archivists((&source, &source.storage), [lying; 3], 0, false), None);
 }
-
-#[test]
-fn challenge_exposes_archivists_that_have_no_copy_of_the_heights() {
-    let source = Source::generate(250, None);
-    let lying: Behaviour = |source, response| match response {
-        Response::Refusal(Request::ArchiveClaim) => claim_height::<200>(source, response),
-        _ => None,
-    };
-    assert_eq!(ask_archivists((&source, &source.storage), [lying; 3], 0, false), None);
-}
