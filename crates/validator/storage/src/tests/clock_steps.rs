@@ -15,7 +15,7 @@ fn get_time_ms(ledger: &Ledger, day: u64) -> u64 {
 }
 
 /// Starts a validator with `start_height` batches, and lets it see each of `readings`: the days since its
-/// start, and the day on its clock. It then gets all batches, starts again with its clock on `day`, and prunes
+/// start, and the day on its clock. It then starts again with its clock on `day`, gets all batches, and prunes
 /// what is 10 days old. Returns the first kept height.
 fn prune_after_readings(start_height: u64, readings: &[(u64, u64)], day: u64) -> Height {
     let (ledger, started_at) = (Ledger::generate_with_interval(60, 1, DAY_MS), Instant::now());
@@ -25,10 +25,10 @@ fn prune_after_readings(start_height: u64, readings: &[(u64, u64)], day: u64) ->
     };
     let validator = Validator::new(&ledger, 1..start_height + 1, start_height);
     readings.iter().for_each(|&(elapsed_days, day)| observe(&validator, elapsed_days, day));
-    ledger.finalize(&validator.storage, start_height + 1..=day);
-    validator.write_checkpoint(day);
     let validator = validator.reopen();
     observe(&validator, 0, day);
+    ledger.finalize(&validator.storage, start_height + 1..=day);
+    validator.write_checkpoint(day);
     let policy = PrunePolicy { now_ms: get_time_ms(&ledger, day), min_age_days: 10, ..PRUNE_ALL };
     validator.archive_and_prune(policy).first_height
 }

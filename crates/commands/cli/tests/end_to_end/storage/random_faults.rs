@@ -117,6 +117,10 @@ fn check_fault(stores: &Stores, operation: Operation, fault: &Fault) {
 
 /// The faults that earlier releases did not survive.
 fn check_known_faults(stores: &Stores, rng: &mut StdRng) {
+    stores.reset_files();
+    fs::remove_file(&stores.list_files(&format!("{DATA}/own-log"))[0]).unwrap();
+    stores.run_operation(Operation::CreateFirst, &[]);
+    restore_if_verified(stores);
     let first_sync = Fault { filter: "fdatasync", first_index: 0, count: 1, errno: KILL };
     check_fault(stores, Operation::CreateFirst, &first_sync);
     for (operation, filter) in [Operation::CreateFirst, Operation::Create, Operation::Restore]
