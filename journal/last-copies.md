@@ -43,14 +43,52 @@ a successful `create` must verify, a verified backup must restore, and a restore
 With the check of the own log removed, the seeded damage first passed, because a second fault hid the one that mattered. So each file is now damaged alone too.
 They call the commands' functions, and start no process.
 
+`end_to_end/storage/random_faults.rs` does the same with the binary. A preloaded library runs a ledger of four in the past, so that validator 0 can prune, and then fails, or kills the process at,
+one chosen `open`, `read`, `pread`, `pwrite`, `fsync`, `fdatasync`, `rename`, `unlink`, `mkdir`, `statx` or `opendir`. Other seeds damage one or two files, and run `create`, `export` and `prune` in a random order.
+Each seed whose backup verifies ends with a restart of the ledger from that backup alone, which must pay and serve the member's whole feed. Before the seeds come the faults that testers had seen only by injection.
+
 ## Older limits
 
 | Limit | Result |
 | --- | --- |
-| `prune` on a full disk freed only what the own log had | Fixed for local archives: it deletes first, and completes the log from them. A validator that relies on archivists has no other source, and still waits |
+| `prune` on a full disk freed only what the own log had | Fixed. With local archives it deletes first, and completes the log from them. Otherwise it [deletes proofs](bugs/storage-attested-prune-waits-on-full-disk.md) to make space for the log |
 | A peer that never prunes filled a wiped validator's disk | Fixed: below a tenth of free space, a backfill omits what the archivists hold or `f + 1` peers have pruned. The own log then needs a refill |
-| An archive that was deleted before the first manifest went unnoticed | Fixed between two archives. A deleted first one cannot be told from heights that were pruned before the first export |
-| A deleted file of evidence in `data_dir` goes unnoticed | Open, and not tried. A backup that has had the file notices it |
-| Pruning is early if the ledger's time and the local clock are both wrong | Open, and not built. Only the process's own running time is independent of both clocks, and it would have to be stored across starts. A validator that was stopped or restored would then keep old heights for 65 more days, on a disk that was sized without them. Early pruning deletes only what is archived |
-| An archivist can claim archives that it lacks | Open, and not built. A challenge before a prune asks for heights that the liar still has in `data_dir`, or can fetch from any peer, so it passes. A challenge for older heights shows a loss only after the other copies are gone. Proof of storage needs a copy that is encoded for each archivist |
-| A backup exits with 0 without heights that were pruned before it copied them | Narrowed: it now needs the own log of those heights, and other members' transfers are in the archives that allowed the prune. A flag would fail the first backup of every pruned validator. Pruning only what the last backup has would let a forgotten backup fill the disk. Neither was built |
+| An archive that was deleted before the first manifest went unnoticed | [Fixed](bugs/storage-deleted-first-archive-unnoticed.md). The loss of an archive together with `.heights` still looks like an operator's acceptance of that gap |
+| A deleted file of evidence in `data_dir` went unnoticed | [Fixed](bugs/storage-deleted-evidence-unnoticed.md) |
+| A backup exited with 0 without heights that were pruned before it copied them | [Fixed](bugs/storage-backup-skips-pruned-heights.md) between two runs. A first backup starts at its `first_height` on purpose, since that is how an operator gets a smaller one. Pruning only what the last backup has was rejected: a forgotten backup would fill the disk |
+| Pruning was early while a quorum's clocks were ahead | Fixed for a running validator. See below |
+| An archivist can claim archives that it lacks | Open. See below |
+| A faulty peer delays a wiped validator's readiness | Open. See below |
+
+## Steps of the clock
+
+The only time that is independent of the wall clocks is a process's monotonic time. So a node records each difference between the two, and a prune asks what the clock showed the minimum age ago.
+
+| Option | Result |
+| --- | --- |
+| Require that the validator has run for the minimum age since it stored a height | Rejected by reasoning. Each wiped, restored or upgraded validator would prune nothing for 65 days, on a disk that is sized without them |
+| Record the steps that a running node sees | Chosen. It costs nothing without a step, and a clock that starts behind the history and is then corrected delays no prune |
+| Also count the time between the newest batch and a start as a step | Built in "Try a challenge of the archivists, and downtime as a step of the clock", and reverted |
+
+The last option passes the marked test, but it cannot tell a wrong clock from a stop, a quiet ledger or a restore, so it fails both other tests of `tests/clock_steps.rs`.
+After 25 days without a batch, a validator with a minimum age of 10 days kept 35 days of history. One that is restored from an old backup would need up to twice its disk, and `prune` would not free it.
+A full disk stops the validator, whereas an early prune deletes only what is archived, and `history import` undoes it.
+
+## A challenge of the archivists
+
+The same commit makes a validator fetch 8 random heights that it would prune from each archivist, and ignore the claim of one that fails.
+
+| Archivist | With the challenge |
+| --- | --- |
+| Claims heights of which it has no copy at all | Exposed |
+| Claims archives that it lacks, and runs an ordinary validator | Believed: `archivists_without_archives_attest_no_height` still failed |
+
+The second is the real case. A height that is about to be pruned is in every `data_dir`, the liar's included, or one request away. Until the others have pruned, an archivist that will keep the height and one that will delete it
+can send the same messages, so no challenge separates them. A challenge for heights that all have pruned shows a loss only after it has happened.
+The attempt would also refuse an honest archivist that has pruned its own `data_dir`, unless peers could make it seek in its archives. So it was reverted. Accidental loss is what the monthly reread covers.
+
+## A faulty peer and a wiped validator
+
+Once `f + 1` peers have pruned a height, a connected peer that does not supply it may be faulty, or the only holder behind a [paused link](bugs/backup-wiped-validator-ready-before-refetch.md).
+Both are silent for up to the longest pause, so the validator sees the same in either case. Not waiting was the earlier behaviour, and that bug: an operator who trusts `/ready` may then wipe the only holder.
+The wait is bounded, the validator votes meanwhile, and a ledger with archivists does not wait for heights that they hold. No change was built.

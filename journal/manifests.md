@@ -44,10 +44,8 @@ and stores its result, where it used to run in every read.
 Then either the store's verification fails, or a validator that starts from it alone gives the same batches, statements and past balances. With the manifest
 removed as a planted bug, it reports the deletions of `quotas/`, `evidence/` and `addresses`.
 
-A data directory has no list of its evidence.
-
 ## Archives
 
 An export writes a deleted archive again only while the validator has its heights. After a prune it exited with 0, because the directory looked like one that was started later.
 Each export now adds the directory's heights to a manifest there, and fails if a listed one is in neither place. Heights and not file names are listed, so another member's archive is a repair.
-Requiring every height from 1 was rejected: a member that joined after the ledger had pruned could never export without an error. A deletion before the first export of this release goes unnoticed, except in `pruned_heights`.
+Requiring every height from 1 was rejected: a member that joined after the ledger had pruned could never export without an error. [Last copies](last-copies.md#older-limits) covers a deletion before the first manifest.
