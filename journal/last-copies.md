@@ -71,7 +71,7 @@ The only time that is independent of the wall clocks is a process's monotonic ti
 | Also count the time between the newest batch and a start as a step | Built in "Try a challenge of the archivists, and downtime as a step of the clock", and reverted |
 
 The last option passes the marked test, but it cannot tell a wrong clock from a stop, a quiet ledger or a restore, so it fails both other tests of `tests/clock_steps.rs`.
-After 25 days without a batch, a validator with a minimum age of 10 days kept 35 days of history. One that is restored from an old backup would need up to twice its disk, and `prune` would not free it.
+On real processes, each of three set-ups that restart the validators after more than the minimum age then pruned nothing. After 25 days without a batch, a validator with a minimum age of 10 days kept 35 days of history. One that is restored from an old backup would need up to twice its disk, and `prune` would not free it.
 A full disk stops the validator, whereas an early prune deletes only what is archived, and `history import` undoes it.
 
 ## A challenge of the archivists
