@@ -13,7 +13,22 @@
 | A saved refusal | This call does not execute for 10 minutes | 403 |
 | A saved missed deadline | The key never pays | 409 `deadline_passed`, and that status of `transfer`, `grant` and `open-account` |
 
-Two answers have other evidence. The library's `Expired` needs a quorum's signed statements of absence, or operations that it never signed. A run whose name the command has just generated reports rows that it never sent as `refused`.
+## Every place that reports a negative
+
+| Answer | Built in | From |
+| --- | --- | --- |
+| The library's `Completion::Expired`, and with it `expired` of `request` and `bench` | `From<UnpaidProof>` in `client/src/evidence.rs` | `from_absence`: a quorum's signed statements. `from_unsent_call` for a batcher's deadline before signing |
+| A look-up's 404 | `convert_status` in `gateway/src/writes.rs` | `from_confirmation`, and the payment index for a run's name |
+| 403 | `describe_refusal`, there | `from_saved_refusal` |
+| 409 `deadline_passed` | `describe_missed_deadline`, there | `from_missed_deadline` |
+| 503 `request_expired` | `convert_status` | `Resolution::Expired`, with `from_expiry`, `from_conflict` or `from_unsent_call` |
+| 422 of a file or a grant, about ledger state | `KeyAccess::confirm_refusal` in `gateway/src/keys.rs` | The proof of a look-up that follows the failed check |
+| `expired` and `deadline_passed` of `transfer`, `grant` and `open-account` | `CallEnd` | The proof in those variants |
+| `expired` and `deadline_passed` of `submit` | `RunEnd` | The proof in those variants |
+| `refused` rows of `submit` | `exclude_earlier_attempts` in `runs/src/run.rs` | A saved request or placeholder with all guards, which is no `UnpaidProof` value. A name that the command has just generated needs none |
+
+These say only that one attempt or dry run has sent nothing, or that the key *has* been used, so they need no proof: 400, 401, 413, 410, 409 `request_conflict`, a 422 for a call that the ledger's rules exclude,
+every answer to a dry run, a command's "nothing was paid now" with exit code 2, and the errors of a batcher's queue.
 
 ## Choices
 
@@ -48,6 +63,5 @@ One devnet of 4 validators per build, with a batch interval of 20 ms, on 4 cores
 
 ## Limits
 
-- `Completion::Expired` carries no `UnpaidProof`, because a field would break every program that matches it as the manual shows. It comes only from a quorum's signed statements of absence, or operations that were never signed.
-- A 422 carries one only if the key is unused. After an expired or refused attempt it says only that this call has sent nothing.
-- Only `from_confirmation` and `from_expiry` check their evidence. That the lane was read without a gap is each caller's duty.
+- `Completion::Expired` is built from an `UnpaidProof` but does not keep it, because a field would break every program that matches it as the manual shows. `Client::resolve_request` returns the same result as `None`.
+- Only `from_confirmation`, `from_expiry` and `from_absence` check their evidence. That the lane was read without a gap is each caller's duty.

@@ -67,4 +67,4 @@ Files of 1,000 new rows with strict ids, on 4 validators and the same 4 cores as
 
 So a gateway's file takes 1.4 times as long after 9 million payments as after 100,000, in one series. That includes the payment. The check alone, as a dry run shows it, takes three times as long, because it scans every segment: about 20 ms for each million.
 
-**What remains.** An index from format 3 or 4 trusts the validator for the keyed payments without a reference from before its upgrade, which only an amount matches, for 65 days. A host that pruning has overtaken still needs its validator.
+**What remains.** A host that pruning has overtaken still needs its validator.

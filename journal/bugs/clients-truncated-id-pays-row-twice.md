@@ -4,7 +4,8 @@
 
 **Cause.** A prefix of a strict id is often another strict id, and no rule compares two of those.
 
-**Fix.** An id in which a file ends without a line ending or a quote is not strict, unless it is a UUID. So rules 2 and 3 compare that row with the complete one, in either order. The cost is a needless refusal if a complete file of that form pays an equal amount to that payee within 65 days, and its message names the cause.
+**Fix.** The ledger records the length of each strict id, and whether its file ended in it without a line ending or a quote. Rules 2 and 3 compare two rows with strict ids only if one id may be the other, truncated.
+[The design](../truncated-ids.md) has the options.
 
 Two other fixes were rejected. Refusing such a file would stop every program that joins its lines with `id` last. Comparing the prefixes of each id would be a fourth rule, under which `rent_1` matches `rent_12`.
 

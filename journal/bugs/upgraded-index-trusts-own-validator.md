@@ -6,6 +6,9 @@
 
 **Cause.** Those formats stored no such payment. For their heights, a check asks the member's validator, whose answer has no proof of completeness, and reads the feed only if it gets no answer.
 
-**Fix.** Open. The risk ends after 65 days, when amounts no longer match. Deleting the index while the history is available ends it at once.
+**Fix.** No check takes the validator's answer for an absence. The first check that compares an amount with keyed payments makes the index read the verified feed from genesis again, as a new index does.
+If that history has a gap, the index keeps what it has, and each such check reads the rest of those heights from the feed.
 
-**Marked test:** `keyed_payment_that_format_4_did_not_store_and_the_own_validator_omits_is_not_paid_again`.
+**Cost.** One more read of the member's feed, about 5 s for each million payments.
+
+**Tests:** `keyed_payment_that_format_4_did_not_store_and_the_own_validator_omits_is_not_paid_again` and `upgraded_index_keeps_the_payments_that_format_4_did_not_store_after_its_first_check`.

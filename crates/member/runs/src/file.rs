@@ -64,7 +64,7 @@ pub struct PaymentRow {
 pub(crate) struct Origin {
     /// `None` for a file of format version 2.
     pub run: Option<RunName>,
-    height: Height,
+    pub height: Height,
     /// The rows were compared with the payments outside the run through this height. `height` is on its
     /// timeline, or a later one.
     checked: TimelineHeight,

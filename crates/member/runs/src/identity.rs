@@ -3,6 +3,7 @@
 use std::collections::{HashMap, HashSet};
 
 use itertools::Itertools;
+use silverbrook_types::Height;
 
 use crate::PaymentFile;
 use crate::payment::Payment;
@@ -25,9 +26,9 @@ impl Plan {
         let by_id: HashMap<_, _> = (file.payments.iter())
             .flat_map(|payment| payment.iterate_id_keys().map(move |key| (key, payment)))
             .collect();
-        let mut unmatched = Vec::new();
+        let (mut unmatched, unpaid_height) = (Vec::new(), find_unpaid_height(file, rejected));
         for &group in paid {
-            match (group[0].key.and_then(|key| by_id.get(&key)), file.get_origin_heights()) {
+            match (group[0].key.and_then(|key| by_id.get(&key)), unpaid_height) {
                 (Some(payment), _)
                     if payment.contents == compute_group_contents(group)
                         && !self.is_paid(payment)
@@ -37,7 +38,7 @@ impl Plan {
                 }
                 (Some(_), _) => missing.push(group),
                 // The rows that were paid before the file was written are not in it, even if equal.
-                (None, Some((height, _))) if group[0].time.height <= height => {}
+                (None, Some(height)) if group[0].time.height <= height => {}
                 (None, _) => unmatched.push(group),
             }
         }
@@ -87,6 +88,16 @@ impl Plan {
             payment.map(|payment| self.set_records(file, payment, group)).is_none()
         });
     }
+}
+
+/// For a file of rejected rows, the height through which its run has paid none of them. If the file's own height may
+/// be from before a restart, the run's saved rejections of all its rows still show a part of that.
+fn find_unpaid_height(file: &PaymentFile, rejected: &[SavedGroup]) -> Option<Height> {
+    let (kept_height, _) = file.get_origin_heights()?;
+    let heights: HashMap<_, _> = rejected.iter().map(|it| (it[0].key, it[0].time.height)).collect();
+    let find_height = |payment: &Payment| heights.get(&Some(payment.id?.key)).copied();
+    let rejected_height = file.payments.iter().map(find_height).min().flatten();
+    Some(kept_height.max(rejected_height.unwrap_or_default().min(file.origin.as_ref()?.height)))
 }
 
 /// Whether `payment` has an id that `group` lacks, and lacks one that `group` has recorded.

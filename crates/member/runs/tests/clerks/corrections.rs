@@ -136,7 +136,6 @@ async fn skip_paid_is_not_advised_if_a_paid_row_has_another_strict_id() {
 }
 
 #[tokio::test(start_paused = true)]
-#[ignore = "known failure: heights without a timeline count as preceding every restart"]
 async fn rejected_rows_of_an_earlier_release_are_paid_on_a_ledger_that_was_once_restarted() {
     let host = Host::new();
     host.ledger.restart_at(host.ledger.get_height());
@@ -145,6 +144,24 @@ async fn rejected_rows_of_an_earlier_release_are_paid_on_a_ledger_that_was_once_
     // That release wrote no timeline after the last height.
     let corrected = rejected.rsplit_once('.').unwrap().0.replace("0,99,5", "0,3,5") + "\n";
     assert_eq!(host.submit_file("", &corrected).await.unwrap().0, 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn rejected_rows_from_before_a_restart_are_not_paid_after_their_correction() {
+    for is_rejected_again in [false, true] {
+        let (host, command) = (Host::new(), "a --allow-partial");
+        let (height, text) = (host.ledger.get_height(), format_file("0,4,1,Fee\n0,99,5,INV-18"));
+        (0..50).for_each(|_| host.pay_with_key(8, 2, ""));
+        let (_, rejected) = host.submit_file(command, &text).await.unwrap();
+        host.ledger.restart_at(height);
+        if is_rejected_again {
+            host.submit_file(command, &text).await.unwrap();
+        }
+        host.submit_file(command, &text.replace("0,99,5", "0,3,5")).await.unwrap();
+        let corrected = rejected.replace("0,99,5,INV-18", "0,3,6,INV-18a");
+        let refusal = host.submit_file("", &corrected).await.unwrap_err();
+        assert!(refusal.contains("changed or missing"), "{refusal}");
+    }
 }
 
 #[tokio::test(start_paused = true)]

@@ -300,6 +300,35 @@ fn wiped_own_validator_refuses_unknown_keys_until_it_is_refilled() {
     caller.wait_until_ready();
 }
 
+#[test]
+fn wiped_gateway_calls_no_key_pruned_once_its_validator_is_ready() {
+    let (_machine, Fixtures { workspace, .. }) = (lock_machine(), Fixtures::copy_version(3));
+    let (mut devnet, saved) = start_pruned_devnet(&workspace, " --key first");
+    // A peer that kept running would still serve the pruned batches from its memory.
+    devnet.kill_validators(&[0, 1, 2, 3]);
+    (1..4).for_each(|index| devnet.restart_validator(&workspace, index));
+    let (_gateway, caller) = start_gateway_in(&workspace, "new-cache", CREATE);
+    caller.wait_until_unready("new keys get 410");
+
+    devnet.restart_validator(&workspace, 0);
+    let http = reqwest::blocking::Client::builder().no_proxy().build().unwrap();
+    let url = format!("{}/ready", devnet.get_field(0, "api_url"));
+    wait_until("the member's validator is ready", || {
+        http.get(&url).send().is_ok_and(|response| response.status().is_success())
+    });
+    let body = serde_json::json!({ "transfers": [{ "from": 0, "to": 1, "amount": "5" }] });
+    let [new, repeated] = ["new", "first"].map(|key| {
+        let mut result = serde_json::Value::Null;
+        wait_until("the call has a final answer", || {
+            result = caller.post_once("/v1/transfers", key, &body);
+            result["status"] != 503 && result["status"] != 504
+        });
+        result
+    });
+    assert_eq!(new["results"][0]["status"], "applied", "{new}");
+    assert_eq!(repeated["request_id"], saved["request_id"], "{repeated}");
+}
+
 /// Release 1 has paid these transfers, and this gateway's database lacks their request.
 #[test]
 fn old_uuid_of_a_pruned_payment_of_release_1_is_refused_in_each_format() {

@@ -41,6 +41,6 @@ fn table_holds_after_an_upgrade_with_the_old_indexes_and_on_a_new_host() {
     let devnet = workspace.start_devnet("--accounts-file accounts.csv");
     let (_gateway, caller) = start_gateway(&workspace, RESTART);
     caller.wait_until_ready();
-    table.check_second_payments(&Host::new(FIRST_HOST, &caller), 5);
-    check_on_new_host(&workspace, &devnet, &mut table, 6);
+    table.check_cells(&Host::new(FIRST_HOST, &caller), 2);
+    check_on_new_host(&workspace, &devnet, &mut table);
 }

@@ -29,10 +29,10 @@ const NEW_HOST: &str = "--profile proxy.toml";
 const DEVNET: &str = "--accounts-file accounts.csv --set storage.snapshot_interval_heights=2";
 
 /// Runs the second payments on a host and a gateway that have no state yet.
-pub fn check_on_new_host(workspace: &Workspace, devnet: &Devnet, table: &mut Table, offset: usize) {
+pub fn check_on_new_host(workspace: &Workspace, devnet: &Devnet, table: &mut Table) {
     write_proxy_profile(workspace, devnet, 0, |_| true);
     let (_gateway, caller) = start_ready_gateway(workspace, "new-data", "");
-    table.check_second_payments(&Host::new(NEW_HOST, &caller), offset);
+    table.check_second_payments(&Host::new(NEW_HOST, &caller));
 }
 
 /// The commands of `proxy.toml` get no response once they have sent a request, until the flag is cleared.
@@ -64,7 +64,7 @@ fn table_holds_on_the_same_host_after_interrupted_commands() {
         }
     }
     write_proxy_profile(&workspace, &devnet, 0, |_| true);
-    table.check_second_payments(&host, 0);
+    table.check_second_payments(&host);
 }
 
 #[test]
@@ -76,7 +76,7 @@ fn table_holds_on_a_new_host_while_the_own_validator_catches_up() {
     devnet.kill_validators(&[0]);
     table.pay_all_first(&Host::new(FIRST_HOST, &caller));
     devnet.restart_validator(&workspace, 0);
-    check_on_new_host(&workspace, &devnet, &mut table, 1);
+    check_on_new_host(&workspace, &devnet, &mut table);
 }
 
 #[test]
@@ -87,7 +87,7 @@ fn table_holds_on_a_new_host_while_the_own_validator_is_stopped() {
     let (_gateway, caller) = start_ready_gateway(&workspace, "data", "");
     table.pay_all_first(&Host::new(FIRST_HOST, &caller));
     devnet.kill_validators(&[0]);
-    check_on_new_host(&workspace, &devnet, &mut table, 2);
+    check_on_new_host(&workspace, &devnet, &mut table);
 }
 
 #[test]
@@ -129,7 +129,7 @@ fn table_holds_on_a_pruned_ledger_and_pays_nothing_without_the_own_validator() {
 
     devnet.restart_validator(&workspace, 0);
     wait_for_height(&workspace, 0, submit_transfer(&workspace, 1, ""));
-    table.check_second_payments(&host, 3);
+    table.check_second_payments(&host);
 }
 
 #[test]
@@ -160,5 +160,5 @@ fn table_holds_after_a_disaster_recovery_that_discards_half_of_the_first_payment
     install_restart_with_options(&workspace, " --discard-through 1000");
     let _devnet = workspace.start_devnet(DEVNET);
     let (_gateway, caller) = start_ready_gateway(&workspace, "new-data", "");
-    table.check_second_payments(&Host::new(FIRST_HOST, &caller), 4);
+    table.check_second_payments(&Host::new(FIRST_HOST, &caller));
 }

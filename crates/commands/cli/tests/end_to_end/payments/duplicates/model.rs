@@ -26,6 +26,8 @@ pub enum Variant {
     Repeat,
     /// Under the first payment's name or key.
     RepeatWithName,
+    /// With the same reference.
+    SkipPaid,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -62,13 +64,14 @@ pub const FIRST_PAYEE: usize = 8;
 /// Each cell has a payee of its own, so none affects another.
 pub fn list_cells() -> Vec<Cell> {
     use Variant::*;
-    let variants = [SameReference, OtherReference, Repeat, RepeatWithName];
+    let variants = [SameReference, OtherReference, Repeat, RepeatWithName, SkipPaid];
     let cells = iproduct!(0..FIRST_ENTRIES.len(), FIRST_ENTRIES, variants);
     let cells = cells.filter(|&(first_index, second, variant)| {
         let first = FIRST_ENTRIES[first_index];
         match (second, variant) {
             (Entry::Program | Entry::Debit, _) => false,
             (Entry::KeylessTransfer, Repeat | RepeatWithName) => false,
+            (_, SkipPaid) => matches!(second, Entry::Submit { .. }),
             (_, RepeatWithName) => {
                 !second.has_id() && !matches!(first, Entry::KeylessTransfer | Entry::Debit)
             }
@@ -95,6 +98,16 @@ impl Entry {
 }
 
 impl Cell {
+    /// The exit codes and HTTP statuses of a refused cell. `--skip-paid` counts its row as paid, or holds it.
+    pub fn list_refusal_statuses(&self, record: Record) -> &'static [i32] {
+        match (self.variant, FIRST_ENTRIES[self.first_index].has_id() && self.second.has_id()) {
+            (Variant::SkipPaid, true) if record == Record::Old => &[0, 1],
+            (Variant::SkipPaid, true) => &[0],
+            (Variant::SkipPaid, false) => &[1],
+            _ => &[2, 409, 422],
+        }
+    }
+
     pub fn is_refused(&self, record: Record) -> bool {
         let (first, second) = (FIRST_ENTRIES[self.first_index], self.second);
         let has_strict_id = first.has_id() && record == Record::Current;

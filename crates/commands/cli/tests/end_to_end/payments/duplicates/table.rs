@@ -13,8 +13,6 @@ use crate::harness::{BINARY, Process, Workspace, wait_until};
 const AMOUNT: u64 = 5;
 /// A file reads it as `4711`, and the other entry points keep it.
 const REFERENCE: &str = "4711.00";
-/// A payment takes much longer than a refusal, so one in this many cells that pay is run.
-const PAYING_CELL_INTERVAL: usize = 8;
 
 pub struct Table<'a> {
     workspace: &'a Workspace,
@@ -40,6 +38,7 @@ struct Payment<'a> {
     reference: &'a str,
     name: String,
     is_repeat: bool,
+    skips_paid: bool,
 }
 
 impl<'a> Host<'a> {
@@ -82,19 +81,27 @@ impl<'a> Table<'a> {
         process
     }
 
-    /// Runs each cell that the model refuses, and a sample of the others that `offset` selects.
-    pub fn check_second_payments(&mut self, host: &Host, offset: usize) {
+    /// Runs each cell whose second payment is not paid yet.
+    pub fn check_second_payments(&mut self, host: &Host) {
+        self.check_cells(host, 1);
+    }
+
+    /// Runs each cell that the model refuses, and one in `paying_interval` of the others that are not paid yet.
+    pub fn check_cells(&mut self, host: &Host, paying_interval: usize) {
         let mut failures = Vec::new();
-        let (refused, paying): (Vec<Cell>, Vec<Cell>) =
+        let (refused, mut paying): (Vec<Cell>, Vec<Cell>) =
             self.cells.iter().partition(|cell| cell.is_refused(self.records[cell.first_index]));
         for cell in refused {
             let (status, output) = self.send_payment(host, &create_second_payment(&cell));
-            if !matches!(status, 2 | 409 | 422) {
+            if !cell.list_refusal_statuses(self.records[cell.first_index]).contains(&status) {
                 failures.push(format!("{} got {status}: {output}", describe_cell(&cell)));
             }
         }
-        let paying = paying.iter().filter(|cell| cell.variant != Variant::RepeatWithName);
-        for cell in paying.skip(offset).step_by(PAYING_CELL_INTERVAL) {
+        // Those cells share the name of a first payment.
+        paying.retain(|cell| {
+            cell.variant != Variant::RepeatWithName && !self.paid_payees.contains(&cell.payee)
+        });
+        for cell in paying.iter().step_by(paying_interval) {
             let (status, output) = self.send_payment(host, &create_second_payment(cell));
             if !matches!(status, 0 | 200) {
                 failures.push(format!("{} got {status}: {output}", describe_cell(cell)));
@@ -143,6 +150,7 @@ impl<'a> Table<'a> {
             reference: REFERENCE,
             name: format!("first-{first_index}"),
             is_repeat: false,
+            skips_paid: false,
         }
     }
 
@@ -178,7 +186,7 @@ impl<'a> Table<'a> {
     }
 
     fn start_command(&self, host: &Host, payment: &Payment) -> Process {
-        let Payment { entry, payees, reference, name, is_repeat } = payment;
+        let Payment { entry, payees, reference, name, is_repeat, skips_paid } = payment;
         let format_transfer = |grant: &str| {
             let links =
                 payees[1..].iter().map(|to| format!(" --link 0:{to}:{AMOUNT}{grant}")).join("");
@@ -207,8 +215,8 @@ impl<'a> Table<'a> {
                 )
             }
         };
-        let repeat = is_repeat.then_some("--repeat");
-        let arguments = command.split(' ').chain(repeat).chain(["--timeout", "300"]);
+        let flag = is_repeat.then_some("--repeat").or(skips_paid.then_some("--skip-paid"));
+        let arguments = command.split(' ').chain(flag).chain(["--timeout", "300"]);
         self.workspace.start_process([host.binary].into_iter().chain(arguments))
     }
 }
@@ -233,6 +241,7 @@ fn create_second_payment(cell: &Cell) -> Payment<'static> {
             _ => uuid::Uuid::now_v7().to_string(),
         },
         is_repeat: matches!(cell.variant, Variant::Repeat | Variant::RepeatWithName),
+        skips_paid: cell.variant == Variant::SkipPaid,
     }
 }
 
