@@ -67,4 +67,32 @@ Files of 1,000 new rows with strict ids, on 4 validators and the same 4 cores as
 
 So a gateway's file takes 1.4 times as long after 9 million payments as after 100,000, in one series. That includes the payment. The check alone, as a dry run shows it, takes three times as long, because it scans every segment: about 20 ms for each million.
 
+## Buckets
+
+The scan was the whole difference: a check read, copied and checksummed every segment, which was 104 MB after 9 million payments. It also searched them for the fingerprints of ids, which no program has.
+
+**Decision.** Older segments are merged into 65,536 buckets by the first two bytes of an entry. Those bytes then hold the segment's number, so a hit still names its heights. A row with a strict id reads two buckets.
+A merge rewrites all buckets, so it waits for 4 MiB of new entries, or a 32nd of the buckets.
+
+| Option | Why not |
+| --- | --- |
+| A faster checksum, or a memory map (estimated) | Still linear, and about 40 ms at best |
+| Tiers of sorted runs, as in an LSM tree (estimated) | Fewer writes, but each tier costs another 2,000 reads |
+| A filter beside the segments (estimated) | Twice the size, and each hit scans everything |
+| A merge in one transaction (built) | It locks out a gateway's look-ups for as long as the whole index takes to write |
+| One merge after the first read (built) | The file keeps the freed pages: 233 MB |
+
+`submit --dry-run` of 1,000 new rows with strict ids and amounts that programs had paid, on two ledgers of 4 validators. 21 alternating runs each, on 4 cores of a machine with a load of 115 to 150.
+The earlier design is a release build, and this one a development build.
+
+| Earlier payments of programs | Before: median, ms | With buckets | Index before, MB | With buckets |
+| --- | --- | --- | --- | --- |
+| 100,000 | 30 (23 to 50) | 29 (25 to 53) | 1.2 | 1.2 |
+| 9.1 million | 175 (157 to 231) | 48 (39 to 70) | 104 | 153 |
+| Ratio | 5.8 | 1.65 | | |
+
+Three series of earlier versions of the buckets gave 1.6, 1.6 and 1.3. In all, under 1 MB was unmerged; a full 4 MiB would add about 7 ms. A host's first check took 28 s instead of 23, one run each.
+
+**Cost.** The index is up to half larger. Each entry is written about 33 times, and as often to SQLite's journal. A check still grows with the history, but reads only about 6% of what it did.
+
 **What remains.** A host that pruning has overtaken still needs its validator.

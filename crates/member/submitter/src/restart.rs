@@ -101,6 +101,11 @@ fn truncate_cache(
     height: Height,
     epochs: &EpochHistory,
 ) -> Result<()> {
+    // A discarded height may have decided a call's guard or namespace, so only its retry may send it.
+    let calls = cache.iterate_accepted_calls().collect::<Result<Vec<_>>>()?;
+    let resumable = calls.iter().filter(|call| call.expiry_ms > 0);
+    let abandoned = Vec::from_iter(resumable.map(|call| call.to_abandoned(get_unix_time_ms())));
+    cache.write_accepted_calls(abandoned.iter())?;
     if cache.read_verified_height()? > height {
         cache.write_verified_height(height)?;
     }
@@ -295,9 +300,40 @@ mod tests {
     use silverbrook_types::Call;
 
     use super::*;
+    use crate::cache::AcceptedCall;
     use crate::{Owner, Resolution, Submission, SubmitterConfig};
 
     const TIMEOUT: Duration = Duration::from_secs(60);
+
+    #[tokio::test]
+    async fn call_that_was_accepted_before_a_restart_is_paid_only_by_its_retry() {
+        for is_restarted in [false, true] {
+            let (ledger, client, signer) = start_ledger([Behaviour::Honest; 4]).await;
+            let (directory, key) = (tempfile::tempdir().unwrap(), "key".parse().unwrap());
+            let call = Call { operations: vec![create_transfer(1, false)], ..Call::default() };
+            let (submission, accepted_ms) = (Submission::new(&key, call), get_unix_time_ms());
+            let accepted = AcceptedCall {
+                submission: submission.clone(),
+                accepted_ms,
+                expiry_ms: accepted_ms + 60_000,
+            };
+            let cache = KeyCache::open(directory.path()).unwrap();
+            cache.write_accepted_calls(std::iter::once(&accepted)).unwrap();
+            if is_restarted {
+                let mut cursor = cache.recover_cursor().unwrap();
+                truncate_cache(&cache, &mut cursor, Height(0), client.epochs()).unwrap();
+            }
+            let submitter =
+                Submitter::start(client, signer, cache, SubmitterConfig::default()).unwrap();
+            if let Some(handle) = submitter.find_call(&key, TIMEOUT).await.unwrap() {
+                submitter.wait_for_resolution(&handle, TIMEOUT).await;
+            }
+            assert_eq!(ledger.records.lock().executed.is_empty(), is_restarted);
+            let resolution = submitter.submit_request(submission, TIMEOUT).await.unwrap().0;
+            assert!(matches!(resolution, Some(Resolution::Saved(_))), "{resolution:?}");
+            assert_eq!(ledger.records.lock().executed.len(), 1);
+        }
+    }
 
     #[tokio::test]
     async fn legacy_cache_reads_the_kept_part_of_a_pruned_lane_again() {

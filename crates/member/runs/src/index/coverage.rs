@@ -12,7 +12,6 @@ use silverbrook_client::EpochId;
 use silverbrook_types::Height;
 
 use super::integrity::encode_value;
-use super::sync::Update;
 use super::{Index, IndexVersion, Progress};
 use crate::error::Result;
 use crate::fingerprint::Fingerprint;
@@ -90,17 +89,6 @@ impl Index {
                 tracing::info!(%height, "reading the payments of the member's programs");
             }
         }
-    }
-
-    pub(super) fn merge_due_segments(&self) -> Result<()> {
-        while self.read_snapshot(|| self.needs_merge(&self.read_progress()?))? {
-            // Another command may have merged them since.
-            self.apply_update(|Update { progress, .. }| match self.needs_merge(progress)? {
-                true => self.merge_segments(progress),
-                false => Ok(()),
-            })?;
-        }
-        Ok(())
     }
 
     /// The stored heights above `after` that may have one of `queries`, oldest first, and the last stored height.
