@@ -50,7 +50,8 @@ def encode_transfers(count: int, amount: int = 1) -> bytes:
 
 PAYMENT = json.dumps({"transfers": [{"from": 0, "to": 1, "amount": "1"}]}).encode()
 JUNK = bytes(240 << 10)
-GRANT = {"account": 4, "grantee": 1, "expires_at": "2000-01-01T00:00:00Z", "is_locked": False}
+TOMORROW = time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime(time.time() + 86_400))
+GRANT = {"account": 4, "grantee": 1, "expires_at": TOMORROW, "is_locked": False}
 ROWS = "from,to,amount,reference\n" + "".join(f"4,1,1,row-{index}\n" for index in range(1024))
 # In Borsh: 2,048 accounts with the grants of member 1, 1,000 amounts to search, and all batches.
 GRANT_QUERY = struct.pack("<BHHIQBI2048I", 0, 1, 0, 0, 1000, 1, 2048, *range(2048))

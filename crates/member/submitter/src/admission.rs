@@ -253,7 +253,7 @@ impl State {
     }
 
     fn create_pending_call(&self, accepted: AcceptedCall) -> PendingCall {
-        self.window.record_sent(accepted.submission.compute_cost());
+        self.window.record_sent(&accepted.submission);
         PendingCall::new(accepted)
     }
 }

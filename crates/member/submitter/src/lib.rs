@@ -32,6 +32,7 @@ mod refusal;
 mod restart;
 mod retention;
 mod sender;
+mod shared_window;
 mod zero_legs;
 
 use std::borrow::Cow;
@@ -41,9 +42,7 @@ use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use parking_lot::{Mutex, RwLock};
-use silverbrook_client::{
-    Client, ClientError, DEFAULT_EXPIRY, RequestSigner, SendWindow, UnpaidProof,
-};
+use silverbrook_client::{Client, ClientError, DEFAULT_EXPIRY, RequestSigner, UnpaidProof};
 use silverbrook_types::limits::MAX_CLOCK_DRIFT_MS;
 use silverbrook_types::{Amount, Call, Digest, Epoch, Height, KeyDigest, Operation, RequestId};
 use tokio::sync::{Notify, SetOnce, mpsc, watch};
@@ -186,7 +185,7 @@ struct State {
     persisted_height: AtomicU64,
     /// The verified height at the start. Any record above it has a certificate in this process.
     start_height: Height,
-    window: SendWindow,
+    window: shared_window::SharedWindow,
     checkpoints: Checkpoints,
     /// Why the last read of the lane failed.
     follower_error: Mutex<Option<ClientError>>,
@@ -249,7 +248,7 @@ impl Submitter {
 
     /// Queues the call unless its key is known. Calls share requests, and execute in any order.
     pub fn submit_call(&self, submission: Submission) -> Result<CallHandle> {
-        let has_capacity = self.state.window.has_capacity();
+        let has_capacity = self.state.window.has_capacity(submission.get_owner());
         // Sending fails only after a failure, which `wait_for_failure` reports.
         let result =
             self.state.admit_call(submission, has_capacity, |call| _ = self.queue.send(call));
@@ -461,7 +460,7 @@ impl State {
         let record = client.get_persistent_height().filter(|record| record.height == height);
         let digest = cursor.find_header_digest(height).or(record.and_then(|it| it.header_digest));
         Ok(Self {
-            window: SendWindow::new(&client),
+            window: shared_window::SharedWindow::new(&client),
             persisted_height: AtomicU64::new(0),
             start_height: height,
             checked_history: Mutex::new((epoch, height, digest)),

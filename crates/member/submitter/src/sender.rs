@@ -42,15 +42,14 @@ struct GroupRelease<'a> {
 
 impl Drop for GroupRelease<'_> {
     fn drop(&mut self) {
-        let (mut cost, mut is_saved) = (0, false);
+        let mut is_saved = false;
         for call in self.calls {
-            cost += call.submission().compute_cost();
             is_saved |= matches!(call.get_resolution(), Some(Resolution::Saved(_)));
             if !call.is_resolved() {
                 self.state.pending.lock().remove(&call.submission().key);
             }
         }
-        self.state.window.record_completed(cost, is_saved);
+        self.state.window.record_completed(self.calls.iter().map(|it| it.submission()), is_saved);
     }
 }
 

@@ -81,6 +81,24 @@ fn token_that_fills_its_share_is_refused_on_every_route_and_another_on_none() {
 }
 
 #[test]
+fn token_that_fills_the_send_window_leaves_room_for_another() {
+    let workspace = create_workspace();
+    let [token, other_token] = ["bulk", "desk"].map(|name| add_token(&workspace, name));
+    let (_process, caller) = start_with_token(&workspace, "data", &token);
+    let other = Caller { token: other_token, ..caller.clone() };
+    let post_call = |caller: &Caller, key: u32, transfer_count| {
+        let transfers = vec![json!({ "from": 0, "to": 1, "amount": "1" }); transfer_count];
+        let body = json!({ "transfers": transfers });
+        caller.post_once("/v1/transfers?wait_ms=0", &key.to_string(), body)["code"].take()
+    };
+    assert!((0..100).any(|key| post_call(&caller, key, 1024) == "overloaded"));
+    for key in 100..110 {
+        assert_eq!(post_call(&other, key, 1), "result_pending");
+    }
+    assert_eq!(post_call(&caller, 110, 1), "overloaded");
+}
+
+#[test]
 fn read_that_waits_during_a_revocation_gets_401_on_every_route() {
     let workspace = create_workspace();
     let token = add_token(&workspace, "dashboard --read-only");
