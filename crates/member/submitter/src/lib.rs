@@ -24,6 +24,7 @@ mod disk;
 mod follower;
 mod guard;
 mod key;
+mod key_confirmation;
 mod lookup;
 mod pending;
 mod quorum;
@@ -44,7 +45,9 @@ use std::time::Duration;
 use parking_lot::{Mutex, RwLock};
 use silverbrook_client::{Client, ClientError, DEFAULT_EXPIRY, RequestSigner, UnpaidProof};
 use silverbrook_types::limits::MAX_CLOCK_DRIFT_MS;
-use silverbrook_types::{Amount, Call, Digest, Epoch, Height, KeyDigest, Operation, RequestId};
+use silverbrook_types::{
+    Amount, Call, Digest, Epoch, Height, KeyDigest, Operation, RequestError, RequestId, Timeline,
+};
 use tokio::sync::{Notify, SetOnce, mpsc, watch};
 use tokio::task::JoinSet;
 
@@ -140,7 +143,7 @@ pub enum SubmitterError {
     #[error("the member is frozen, so validators refuse its requests")]
     Frozen,
     #[error(transparent)]
-    UnconfirmedKey(silverbrook_types::RequestError),
+    UnconfirmedKey(RequestError),
     #[error("a write to the disk has not completed for {seconds} s")]
     StalledDisk { seconds: u64 },
     #[error(
@@ -175,6 +178,8 @@ struct State {
     barrier: HeightBarrier,
     /// Held while a placeholder advances the ledger's time.
     time_probe: tokio::sync::Mutex<()>,
+    /// The timeline on which a request was saved, although the client knows no approval of its restart.
+    accepting_timeline: Mutex<Option<Timeline>>,
     refusals: Refusals,
     /// The client had verified this height, and knew no later epoch, at the last `check_history`. The
     /// digest is that of the height's header.
@@ -242,6 +247,7 @@ impl Submitter {
         tasks.spawn(state.clone().run_task(quorum::probe_validators(state.clone())));
         tasks.spawn(state.clone().run_task(barrier::run_barriers(state.clone())));
         tasks.spawn(state.clone().run_task(retention::prune_keys(state.clone())));
+        tasks.spawn(state.clone().run_task(key_confirmation::probe_key(state.clone())));
         tasks.spawn(state.clone().run_task(restart::follow_epochs(state.clone())));
         Ok(Self { state, queue, resumed_origins, _tasks: tasks })
     }
@@ -478,6 +484,7 @@ impl State {
             quorum: QuorumMonitor::default(),
             barrier: HeightBarrier::default(),
             time_probe: Default::default(),
+            accepting_timeline: Mutex::default(),
             refusals: Refusals::new(cached_height, cursor.timestamp_ms),
             checkpoints: Checkpoints::new(stored_height),
             follower_error: Mutex::default(),
@@ -492,8 +499,7 @@ impl State {
         if epoch.descriptor.get_member(self.signer.member()).is_ok_and(|member| member.is_frozen) {
             return Err(SubmitterError::Frozen);
         }
-        let confirmation = epoch.members.check_key_is_confirmed(self.signer.member());
-        confirmation.map_err(SubmitterError::UnconfirmedKey)?;
+        self.check_key_is_confirmed()?;
         self.quorum.check_clock(self.config.expiry)?;
         let timestamp_ms = self.view.borrow().cursor.timestamp_ms;
         if timestamp_ms > self.client.compute_expiry_ms(self.config.expiry) + MAX_CLOCK_DRIFT_MS {

@@ -6,8 +6,8 @@ use super::quotas::replace_backup;
 use crate::epochs::grants::{expect_debit, format_expiry, give_grant};
 use crate::epochs::members::add_validator;
 use crate::epochs::restart::{
-    delete_data_directories, format_approval, format_config_path, format_proposal,
-    format_undeclared_proposal, propose_restart, submit_proposal, wait_for_height,
+    delete_data_directories, format_approval, format_config_path, format_installation,
+    format_proposal, format_undeclared_proposal, propose_restart, submit_proposal, wait_for_height,
 };
 use crate::epochs::restart_evidence::{
     complete_restart, halt_ledger, list_profile_caches, start_with_backup,
@@ -326,6 +326,26 @@ fn gateway_of_a_member_that_was_absent_from_a_restart_is_not_ready() {
     });
     let (status, text) = caller.read_readiness();
     assert_eq!(status, 503, "{text}");
+}
+
+#[test]
+fn gateway_whose_copy_of_the_restart_lacks_its_approval_is_ready_once_a_validator_accepts_its_key()
+{
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let (mut devnet, _) = start_with_backup(&workspace);
+    lose_later_heights(&workspace, &devnet);
+    propose_restart(&workspace, 0);
+    workspace.expect_json(0, &format!("{} {CONSENT}", format_approval(3)));
+    complete_restart(&workspace, &mut devnet, CONSENT);
+    // The profile now has a copy with three approvals.
+    submit_transfer(&workspace, 0, "");
+    workspace.expect_json(0, &format!("{} 3.json", format_installation(3)));
+    devnet.restart_validator(&workspace, 3);
+
+    let flags = "--member 3 --data-dir data --token-file token";
+    let gateway = workspace.start_command(&format!("gateway --cluster net {flags} {CREATE}"));
+    connect_caller(&workspace, &gateway).wait_until_ready();
+    assert!(gateway.read_log().contains("rotate-key --key transfer"), "{}", gateway.read_log());
 }
 
 #[test]
