@@ -159,13 +159,12 @@ impl Drop for OutputRecords {
 
 impl OutputUpdate {
     fn forget_output(&self, records: &OutputRecords, output: &Path) -> Result<(), StorageError> {
-        let mut roots = [&records.copy_directory, &records.data_dir].into_iter();
-        match self.is_new {
-            true => {
-                roots.try_for_each(|it| storage::forget_output(it, records.genesis_root, output))
-            }
-            false => Ok(()),
+        if !self.is_new {
+            return Ok(());
         }
+        // A read-only copy is not merged again before this command has used `output`.
+        _ = storage::forget_output(&records.copy_directory, records.genesis_root, output);
+        storage::forget_output(&records.data_dir, records.genesis_root, output)
     }
 
     fn get_max_age(&self) -> Duration {

@@ -10,7 +10,7 @@ use super::{BackupDefect, BackupState, list_held_heights, read_backup_state};
 use crate::disk::Directory;
 use crate::error::tolerate_loss;
 use crate::frame::{read_value, write_value};
-use crate::history::History;
+use crate::history::{History, get_last_height};
 use crate::outputs::list_recorded_outputs;
 use crate::{ArchiveSet, Result};
 
@@ -49,7 +49,13 @@ pub(super) fn copy_skipped_heights(
     backup: &History,
     epochs: &EpochHistory,
 ) -> Result<()> {
-    if list_absent_heights(backup)?.is_empty() {
+    // Archives have no proofs, so they must not extend the backup.
+    let end = get_last_height(&backup.log.get_stored()).0;
+    let list_gaps = || {
+        list_absent_heights(backup)
+            .map(|it| Vec::from_iter(it.into_iter().filter(|gap| gap.end <= end)))
+    };
+    if list_gaps()?.is_empty() {
         return Ok(());
     }
     for path in list_recorded_outputs(source)?.into_iter().filter(|path| path.is_dir()) {
@@ -57,9 +63,7 @@ pub(super) fn copy_skipped_heights(
         let chain = epochs.copy_through(epochs.get_latest().epoch());
         let copy_heights = || {
             let archives = ArchiveSet::list(&path, &chain)?;
-            archives.copy_heights(backup, list_absent_heights(backup)?, &|_| {
-                ControlFlow::Continue(())
-            })?
+            archives.copy_heights(backup, list_gaps()?, &|_| ControlFlow::Continue(()))?
         };
         if let Err(error) = copy_heights() {
             tracing::warn!(%error, "cannot copy the pruned heights from {}", path.display());
