@@ -13,7 +13,7 @@ use silverbrook_submitter::{
     CallGuard, CallHandle, CallRecord, IdempotencyKey, KeyLookup, RefusalCause, Resolution,
     Submission, UnsentReason,
 };
-use silverbrook_types::Call;
+use silverbrook_types::{Call, Timeline};
 use tokio::time::Instant;
 
 use crate::GatewayError;
@@ -360,7 +360,14 @@ impl<'a> KeyAccess<'a> {
     }
 
     fn create_submission(&self, key: &IdempotencyKey, call: Call) -> Submission {
-        (self.token.create_submission(key, call))
+        let mut submission = self.token.create_submission(key, call);
+        if self.gateway.client.epochs().get_timeline() != Timeline::default() && !key.is_uuid() {
+            let namespaced = self.key.with_namespace(self.token.owner);
+            let is_namespaced = key.compute_digest() == namespaced.compute_digest();
+            submission =
+                submission.with_alternative_key(if is_namespaced { self.key } else { &namespaced });
+        }
+        submission
             .with_guard(self.guard.clone())
             .with_deadline(self.deadline.map(Rfc3339Time::to_unix_ms))
     }

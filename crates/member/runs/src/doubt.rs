@@ -235,6 +235,23 @@ impl DoubtBuilder<'_> {
         doubt
     }
 
+    pub fn describe_discarded_rejections(&self, row_indexes: &[usize]) -> Result<Doubt> {
+        let mut doubt = Doubt::new(format!(
+            "{} of {} rows were rejected in heights that a restart has discarded, and may have been paid in \
+             another way since",
+            row_indexes.len(),
+            self.file.rows.len()
+        ));
+        doubt.add_details(
+            row_indexes.iter().map(|&index| Ok(self.describe_row(index))),
+            row_indexes.len(),
+        )?;
+        let advice = "delete them, and repeat the command. Pay any that is still unpaid after all other repeats, \
+                      in a file with a new --key";
+        doubt.details.push(advice.to_owned());
+        Ok(doubt)
+    }
+
     pub fn describe_gap(&self, gap: LedgerTime) -> Doubt {
         let mut doubt = Doubt::from_gap(self.index, gap);
         let Intent { name, is_repeat, skips_paid, .. } = self.intent;

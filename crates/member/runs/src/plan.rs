@@ -80,6 +80,14 @@ pub(crate) fn plan_run(
     if !missing.is_empty() {
         return Err(doubts.describe_missing_rows(&missing, &unpaid)?.into());
     }
+    // A file of rejected rows is a deliberate retry.
+    let discarded = index.list_discarded_rejections(run.id)?;
+    let repeated =
+        unpaid.iter().filter(|it| file.origin.is_none() && discarded.contains(&it.contents));
+    let row_indexes = repeated.flat_map(|payment| payment.rows.clone()).collect_vec();
+    if !row_indexes.is_empty() {
+        return Err(doubts.describe_discarded_rejections(&row_indexes)?.into());
+    }
 
     let identity = Identity::Run { name: run, is_new: intent.name.is_none() };
     let verdict = match unpaid.is_empty() {

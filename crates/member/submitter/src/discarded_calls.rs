@@ -54,8 +54,14 @@ impl State {
     ) -> Result<RepeatCheck> {
         let mut record = None;
         if self.client.epochs().get_timeline() != Timeline::default() && !submission.is_refusal() {
-            for key in submission.iterate_keys() {
-                record = record.or(self.cache.read_discarded_record(key)?);
+            let alternative_key = submission.extension.alternative_key;
+            let is_own = |record: &CallRecord| {
+                alternative_key
+                    .and(record.get_owner())
+                    .is_none_or(|it| Some(it) == submission.get_owner())
+            };
+            for key in submission.iterate_keys().chain(alternative_key) {
+                record = record.or(self.cache.read_discarded_record(key)?.filter(is_own));
             }
         }
         Ok(match record {

@@ -5,6 +5,7 @@ use std::time::Duration;
 use silverbrook_client::UnpaidProof;
 use silverbrook_types::Call;
 
+use crate::discarded_calls::RepeatCheck;
 use crate::pending::CallState;
 use crate::retention::UnknownKey;
 use crate::{
@@ -89,6 +90,10 @@ impl Submitter {
         let now_ms = state.client.get_timestamp_ms().max(checked.timestamp_ms);
         if state.find_deadline_timestamp_ms(submission).is_some_and(|time_ms| now_ms > time_ms) {
             return Ok(Some(Resolution::Expired(UnpaidProof::from_unsent_call())));
+        }
+        if let RepeatCheck::Refused(reason) = state.check_repeat(submission, checked.height).await?
+        {
+            return Ok(Some(Resolution::Unsent(reason)));
         }
         let Some((budget, limit)) = submission.limit else { return Ok(None) };
         let spent = self.read_spending(budget.owner, timeout).await?;

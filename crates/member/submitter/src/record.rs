@@ -52,6 +52,8 @@ pub(crate) struct SubmissionExtension {
     pub deadline_ms: Option<u64>,
     /// See [`IdempotencyKey::compute_plain_digest`].
     pub plain_key: Option<KeyDigest>,
+    /// See [`Submission::with_alternative_key`].
+    pub alternative_key: Option<KeyDigest>,
 }
 
 /// Who submitted a call. It is stored with a pending call, and not sent to the ledger.
@@ -196,6 +198,14 @@ impl Submission {
     #[must_use]
     pub fn with_unlimited_owner(mut self, owner: Owner) -> Self {
         self.call.annotation = encode(&Annotation::Owner(owner));
+        self
+    }
+
+    /// Names the other key under which the owner may have made this call in heights that a restart has discarded:
+    /// the plain one, or that of its namespace. The discarded calls of other owners then do not count.
+    #[must_use]
+    pub fn with_alternative_key(mut self, key: &IdempotencyKey) -> Self {
+        self.extension.alternative_key = Some(key.compute_digest());
         self
     }
 

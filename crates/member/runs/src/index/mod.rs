@@ -59,6 +59,8 @@ const SCHEMA: &str = "
     CREATE TABLE IF NOT EXISTS reservations (key BLOB PRIMARY KEY, expiry_ms INTEGER);
     CREATE TABLE IF NOT EXISTS calls (position INTEGER PRIMARY KEY, key BLOB, value BLOB);
     CREATE TABLE IF NOT EXISTS attempts (key BLOB PRIMARY KEY, value BLOB) WITHOUT ROWID;
+    CREATE TABLE IF NOT EXISTS discarded_rejections (
+        run BLOB, value BLOB, PRIMARY KEY (run, value)) WITHOUT ROWID;
     CREATE TABLE IF NOT EXISTS reported (id BLOB PRIMARY KEY) WITHOUT ROWID;
 ";
 

@@ -1,6 +1,7 @@
 //! Rewrites the index after an upgrade, or after a restart of the ledger has discarded heights. Reading
 //! it from the ledger again instead would lose the pruned payments.
 
+use std::collections::HashSet;
 use std::time::Duration;
 
 use itertools::Itertools;
@@ -14,6 +15,8 @@ use super::runs::StoredRun;
 use super::sync::Update;
 use super::{Index, Progress};
 use crate::error::Result;
+use crate::name::RunId;
+use crate::plan::compute_group_contents;
 use crate::record::{SavedTransfer, compute_position};
 use crate::{Ledger, LedgerTime, RunError, RunSummary, SavedCall};
 
@@ -115,6 +118,7 @@ impl Index {
                     return Ok(());
                 }
                 if let Some(height) = fork_height {
+                    self.keep_rejections_above(height)?;
                     self.delete_heights_above(height)?;
                     self.lower_attempts(height)?;
                 }
@@ -145,6 +149,32 @@ impl Index {
             let (gap, feed_gap) = Default::default();
             Update::new(self, Progress { gap, feed_gap, ..self.read_progress()? }).write_changes()
         })
+    }
+
+    /// Keeps the contents of each payment that a run left rejected above `height`. The member may have paid it
+    /// in another way, whose repeat this index has yet to see.
+    fn keep_rejections_above(&self, height: Height) -> Result<()> {
+        for run in self.list_values::<StoredRun>("SELECT value FROM runs", [])? {
+            let id = run.summary.name.id;
+            let rows = self.list_rows(id, Height(0))?;
+            let groups = rows.split_inclusive(|saved| !saved.transfer.linked);
+            let (paid, rejected): (Vec<_>, Vec<_>) = (groups
+                .filter(|it| it[0].time.height > height))
+            .partition(|group| group[0].outcome.is_payment());
+            let paid: HashSet<_> = paid.into_iter().map(compute_group_contents).collect();
+            let rejected = rejected.into_iter().map(compute_group_contents);
+            for contents in rejected.filter(|contents| !paid.contains(contents)) {
+                let statement = "INSERT OR IGNORE INTO discarded_rejections VALUES (?, ?)";
+                self.execute_statement(statement, (id.0, encode_value(&contents)))?;
+            }
+        }
+        Ok(())
+    }
+
+    /// See [`Self::keep_rejections_above`].
+    pub(crate) fn list_discarded_rejections(&self, run: RunId) -> Result<HashSet<KeyDigest>> {
+        let query = "SELECT value FROM discarded_rejections WHERE run = ?";
+        Ok(self.list_values(query, [run.0])?.into_iter().collect())
     }
 
     /// Under rules version 1, an attempt from a discarded height can still execute above `height`.

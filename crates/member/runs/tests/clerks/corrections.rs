@@ -155,7 +155,8 @@ async fn rejected_rows_from_before_a_restart_are_not_paid_after_their_correction
         let (_, rejected) = host.submit_file(command, &text).await.unwrap();
         host.ledger.restart_at(height);
         if is_rejected_again {
-            host.submit_file(command, &text).await.unwrap();
+            // The first host refuses the row that the discarded heights had rejected.
+            Host::connect(&host.ledger).submit_file(command, &text).await.unwrap();
         }
         host.submit_file(command, &text.replace("0,99,5", "0,3,5")).await.unwrap();
         let corrected = rejected.replace("0,99,5,INV-18", "0,3,6,INV-18a");

@@ -9,7 +9,8 @@ use crate::epochs::restart::propose_restart;
 use crate::epochs::restart_evidence::{complete_restart, start_with_backup};
 use crate::epochs::restart_key_changes::{CONSENT, lose_later_heights, propose_with_changes_of};
 use crate::epochs::{CLUSTER, apply_change, create_profile, submit_transfer};
-use crate::gateway::{CREATE, RESTART, start_gateway};
+use crate::gateway::tokens::{add_token, get_status};
+use crate::gateway::{CREATE, Caller, RESTART, start_gateway};
 use crate::harness::{Devnet, Workspace, lock_machine};
 
 const REFUSAL: &str = "a restart has discarded this key's call";
@@ -83,6 +84,56 @@ fn rejected_transfer_and_its_retry_pay_once_after_their_repeats() {
     workspace.expect_json(0, &deposit);
     workspace.expect_error(2, &attempt, REFUSAL);
     workspace.expect_json(0, &retry);
+}
+
+#[test]
+fn repeat_and_its_dry_run_follow_the_discarded_result_of_their_own_token() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let (mut devnet, _) = start_with_backup(&workspace);
+    let tokens = ["shop", "billing"].map(|name| add_token(&workspace, name));
+    let start_callers = |flags: &str| {
+        let (gateway, caller) = start_gateway(&workspace, &format!("{flags} --tokens tokens.toml"));
+        caller.wait_until_ready();
+        let mut callers = [caller.clone(), caller];
+        callers.iter_mut().zip(&tokens).for_each(|(caller, token)| caller.token = token.clone());
+        (gateway, callers)
+    };
+    let [payable, excessive] = ["5", "5000000000"]
+        .map(|amount| json!({ "transfers": [{ "from": 0, "to": 1, "amount": amount }] }));
+    let (gateway, [shop, billing]) = start_callers(CREATE);
+    // The second token gets each key in its namespace.
+    for (caller, bodies) in [(&shop, [&payable, &excessive]), (&billing, [&excessive, &payable])] {
+        caller.post_json("/v1/transfers", "order-1", bodies[0]);
+        caller.post_json("/v1/transfers", "order-2", bodies[1]);
+    }
+    drop(gateway);
+    restart_from_backup(&workspace, &mut devnet);
+
+    let (_gateway, [shop, billing]) = start_callers(RESTART);
+    let post_call = |caller: &Caller, key, body| {
+        get_status(&caller.post_once("/v1/transfers?wait_ms=60000", key, body)).to_owned()
+    };
+    let file = "from,to,amount,reference\n0,1,5,fee\n";
+    let prediction = billing.post_once("/v1/runs?dry_run=true&wait_ms=60000", "order-1", file);
+    assert_eq!(get_status(&prediction), "request_conflict");
+    assert_eq!(post_call(&billing, "order-1", &excessive), "request_conflict");
+    assert_eq!(post_call(&billing, "order-2", &payable), "applied");
+    assert_eq!(post_call(&shop, "order-1", &payable), "applied");
+    assert_eq!(post_call(&shop, "order-2", &excessive), "request_conflict");
+}
+
+#[test]
+fn repeated_file_pays_no_row_that_the_discarded_heights_had_rejected() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let (mut devnet, _) = start_with_backup(&workspace);
+    workspace.write_file("rows.csv", "from,to,amount,reference\n4,2,5,fee\n0,1,1500000000,INV-2\n");
+    let submit = format!("submit {CLUSTER} --transfers rows.csv --key march --allow-partial");
+    assert_eq!(workspace.expect_json(1, &submit)["statuses"]["insufficient_funds"], 1);
+    restart_from_backup(&workspace, &mut devnet);
+    workspace.expect_json(0, &format!("transfer {CLUSTER} --from 2 --to 0 --amount 900000000"));
+    workspace.expect_error(2, &submit, "line 3 (amount 1500000000)");
+    workspace.write_file("rows.csv", "from,to,amount,reference\n4,2,5,fee\n");
+    assert_eq!(workspace.expect_json(0, &submit)["paid_now"], 1);
 }
 
 #[test]
