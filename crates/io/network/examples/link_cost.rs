@@ -41,7 +41,7 @@ async fn main() -> Result<()> {
             index: ValidatorIndex(index as u16),
             identity_secret: keys[usize::from(members[index])].get_identity_secret(),
             peers: peers.map(Some).collect(),
-            public_handler: std::sync::Arc::new(|_| Vec::new()),
+            public_handler: std::sync::Arc::new(|_, _| Vec::new()),
             silence_timeout: DEFAULT_SILENCE_TIMEOUT,
         };
         let listener = TcpListener::bind(("127.0.0.1", base_port + members[index])).await?;

@@ -27,8 +27,8 @@ const MAX_LARGE_REQUESTS: usize = 4;
 const EXCHANGE_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_SERVED_BYTES_PER_SECOND: usize = 8 << 20;
 
-/// Maps a request from anyone to its response. It must not block.
-pub type PublicHandler = Arc<dyn Fn(&[u8]) -> Vec<u8> + Send + Sync>;
+/// Maps a request from anyone, with its address prefix, to its response. It must not block.
+pub type PublicHandler = Arc<dyn Fn(IpAddr, &[u8]) -> Vec<u8> + Send + Sync>;
 
 pub(crate) struct PublicServer {
     handler: PublicHandler,
@@ -79,7 +79,7 @@ impl PublicServer {
             let mut rate_limiter = self.rate_limiter.lock().await;
             // A caller that was aborted has not waited for its overdraft.
             rate_limiter.acquire(0).await;
-            let response = (self.handler)(&request);
+            let response = (self.handler)(prefix, &request);
             drop((request, memory_permit));
             rate_limiter.acquire(response.len()).await;
             drop((rate_limiter, permit));

@@ -248,7 +248,7 @@ mod tests {
             index: ValidatorIndex(0),
             identity_secret: keys.get_identity_secret(),
             peers: vec![Some(PeerConfig { address: None, identity_key: keys.get_identity_key() })],
-            public_handler: Arc::new(|_| Vec::new()),
+            public_handler: Arc::new(|_, _| Vec::new()),
             silence_timeout: DEFAULT_SILENCE_TIMEOUT,
         };
         let server = Authenticator::new(&config).unwrap();

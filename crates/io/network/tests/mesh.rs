@@ -37,7 +37,7 @@ async fn create_configs(size: u8) -> Vec<(NetworkConfig, TcpListener)> {
         index: ValidatorIndex(index),
         identity_secret: keys.get_identity_secret(),
         peers: peers.clone(),
-        public_handler: std::sync::Arc::new(|request| request.repeat(2)),
+        public_handler: std::sync::Arc::new(|_, request| request.repeat(2)),
         silence_timeout: TIMEOUT,
     });
     configs.zip(listeners).collect()
@@ -384,7 +384,7 @@ async fn queued_queries_of_one_address_do_not_exclude_another() {
     use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
     let mut configs = create_configs(1).await;
-    configs[0].0.public_handler = std::sync::Arc::new(|_| vec![0; 1 << 20]);
+    configs[0].0.public_handler = std::sync::Arc::new(|_, _| vec![0; 1 << 20]);
     let address = configs[0].1.local_addr().unwrap();
     let nodes = start_nodes(configs);
     let mut oldest = tokio::net::TcpStream::connect(address).await.unwrap();

@@ -351,7 +351,7 @@ fn start_network(
         index: identity.index,
         identity_secret: identity.keys.get_identity_secret(),
         peers,
-        public_handler: Arc::new(move |query| server.answer_query(&storage, query)),
+        public_handler: Arc::new(move |prefix, query| server.answer_query(&storage, prefix, query)),
         silence_timeout: DEFAULT_SILENCE_TIMEOUT,
     };
     let (listener, _) = bind_listener(config.peer_listen, runtime)?;

@@ -1,6 +1,7 @@
 //! Asks peers for newer seals and addresses, outside the authenticated links.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -59,12 +60,12 @@ impl Membership {
         self.suggested_peer.send_replace(Some(peer));
     }
 
-    pub fn answer_query(&self, storage: &Storage, bytes: &[u8]) -> Vec<u8> {
+    pub fn answer_query(&self, storage: &Storage, prefix: IpAddr, bytes: &[u8]) -> Vec<u8> {
         if bytes == CERTIFICATE_QUERY {
             return self.read_last_certificate(storage).as_ref().map(encode).unwrap_or_default();
         }
         if let Some(seals) = bytes.strip_prefix(OFFER_PREFIX) {
-            *self.offered_seals.lock() = seals.to_vec();
+            self.offered_seals.lock().push_offer(prefix, seals);
             return Vec::new();
         }
         let Ok(query) = borsh::from_slice::<Query>(bytes) else { return Vec::new() };
@@ -151,7 +152,7 @@ impl Membership {
     }
 
     fn append_offered_seals(&self) {
-        let bytes = std::mem::take(&mut *self.offered_seals.lock());
+        let bytes = self.offered_seals.lock().pop_offer().unwrap_or_default();
         if let Ok(SealChain(seals)) = SealChain::decode_all(&bytes)
             && !seals.is_empty()
             && let Err(error) = self.append_seals(&seals)
@@ -380,7 +381,6 @@ mod tests {
     }
 
     #[tokio::test]
-    #[ignore = "known failure: each offer replaces the previous one before it is verified"]
     async fn false_offer_does_not_displace_a_valid_seal() {
         let (ledger, ..) = start_ledger([Behaviour::Honest; 4]).await;
         let valid_offer = encode_offer(&[ledger.retire_keys([0, 1])]);
@@ -391,7 +391,9 @@ mod tests {
             let (storage, _) =
                 Storage::open(directory.path(), epochs.genesis_root(), Options::default()).unwrap();
             let membership = Membership::new(epochs, Default::default());
-            offers.iter().for_each(|offer| drop(membership.answer_query(&storage, offer)));
+            for (offer, host) in offers.iter().zip(0..) {
+                membership.answer_query(&storage, [192, 0, 2, host].into(), offer);
+            }
             offers.iter().for_each(|_| membership.append_offered_seals());
             let epoch = membership.epochs.get_latest().epoch();
             assert_eq!(epoch, Epoch(1), "the epoch after {} offers", offers.len());

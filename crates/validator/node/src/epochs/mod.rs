@@ -4,6 +4,7 @@
 //! each that a peer shows. Links, tokens and new requests follow its latest epoch at once.
 
 mod exchange;
+mod offers;
 mod replicas;
 mod rules;
 
@@ -57,8 +58,7 @@ pub(crate) struct Membership {
     conflict_found: Notify,
     /// The last peer that claimed to be in an unknown epoch.
     suggested_peer: watch::Sender<Option<ValidatorIndex>>,
-    /// The unverified encoding of the seals that a caller offered last.
-    offered_seals: Mutex<Vec<u8>>,
+    offered_seals: Mutex<offers::OfferQueue>,
     /// The finalized height at the last query for its certificate, and the answer.
     last_certificate: Mutex<(Height, Option<FinalityCertificate>)>,
 }

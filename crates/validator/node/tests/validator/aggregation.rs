@@ -106,7 +106,7 @@ fn valid_proof_of_another_height_is_not_stored_and_its_sender_is_banned() {
         index: ValidatorIndex(3),
         identity_secret: ValidatorKeys::from_seed(&[3; 32]).get_identity_secret(),
         peers: peers.map(Some).collect(),
-        public_handler: std::sync::Arc::new(|_| Vec::new()),
+        public_handler: std::sync::Arc::new(|_, _| Vec::new()),
         silence_timeout: silverbrook_network::DEFAULT_SILENCE_TIMEOUT,
     };
     let runtime = tokio::runtime::Runtime::new().unwrap();
