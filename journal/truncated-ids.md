@@ -15,7 +15,7 @@ The id stays strict. Two rows with strict ids are compared by rules 2 and 3 only
 | The complete file | Its id's length | The new id may be cut, and is shorter |
 
 The first case is the truly ambiguous one. The second also refuses `rent_may` after `rent_april`, if all else in the two rows is equal. Ids of a fixed width, and counters, are never shorter than an earlier one.
-Release 0.5.0 recorded no length, so its payments match such a row for 65 days.
+Release 0.5.0 recorded no length, so its payments match such a row for 65 days. For that long, the last id of each of its requests [counts as possibly cut](bugs/upgraded-index-lacks-truncated-id.md).
 
 `--skip-paid` counts such a row as paid only if the earlier file ended in the same id. Otherwise it holds the row, since `rent_12` may have been cut to a paid `rent_1`.
 

@@ -21,13 +21,16 @@ const MAY_BE_TRUNCATED_BIT: u8 = 0x80;
 pub(crate) struct IdLength(u8);
 
 impl IdLength {
+    /// For an id without a recorded length that may have ended its file.
+    pub const UNKNOWN_LAST: Self = Self(MAY_BE_TRUNCATED_BIT);
+
     pub fn new(id: &str, may_be_truncated: bool) -> Self {
         let length = id.len().min(MAX_LENGTH.into()) as u8;
         Self(length | if may_be_truncated { MAY_BE_TRUNCATED_BIT } else { 0 })
     }
 
     pub fn is_known(self) -> bool {
-        self != Self::default()
+        self.0 & MAX_LENGTH != 0
     }
 
     pub fn may_be_truncated(self) -> bool {
@@ -37,7 +40,8 @@ impl IdLength {
     /// Whether the id with this length and `fingerprint` may be truncated, and is a proper prefix of `id`.
     pub fn is_truncation_of(self, fingerprint: Fingerprint, id: &str) -> bool {
         let mut prefixes = (1..id.len()).filter_map(|length| id.get(..length));
-        prefixes.any(|it| Self::new(it, true) == self && compute_id_fingerprint(it) == fingerprint)
+        let has_length = |prefix| [Self::UNKNOWN_LAST, Self::new(prefix, true)].contains(&self);
+        prefixes.any(|it| has_length(it) && compute_id_fingerprint(it) == fingerprint)
     }
 
     /// Whether the id with this length may be a truncation of the one with the length `other`.

@@ -214,7 +214,8 @@ impl Matcher<'_> {
             saved_length.is_known() || saved.time.timestamp_ms >= self.amount_start_ms;
         let is_row_truncated = payment.get_id_length(row_index).may_be_truncation_of(saved_length);
         saved.get_reference() == row.reference
-            && (is_saved_truncated || is_comparable && is_row_truncated)
+            && is_comparable
+            && (is_saved_truncated || is_row_truncated)
     }
 }
 

@@ -248,6 +248,16 @@ impl SavedTransfer {
         }
     }
 
+    /// For the last row of a request. Release 0.5.0 neither records nor stores whether its file ended in its id.
+    /// Returns whether that applies.
+    pub fn mark_last_row(&mut self) -> bool {
+        let Some(IdKind::Exact(id @ RecordedId { is_strict: true, .. })) = self.id_kind else {
+            return false;
+        };
+        self.id_kind = Some(IdKind::Measured(id, IdLength::UNKNOWN_LAST));
+        true
+    }
+
     pub fn get_class(&self) -> Class {
         match self.source {
             _ if self.get_exact_id().is_some_and(|id| id.is_strict) => Class::StrictRow,

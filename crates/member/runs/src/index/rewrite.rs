@@ -63,9 +63,9 @@ impl Index {
             ..convert_progress(start)
         };
         let mut update = Update::new(self, progress);
-        update.rewrite_transfers(|saved| {
+        update.rewrite_transfers(|saved, ends_request| {
             let text = saved.get_reference().to_string();
-            normalize_reference(&text) != text
+            ends_request && saved.mark_last_row() || normalize_reference(&text) != text
         })?;
         update.write_changes()
     }
@@ -275,16 +275,26 @@ impl Index {
 }
 
 impl Update<'_> {
-    /// Stores each transfer that `is_selected` accepts again, with its fingerprints.
-    fn rewrite_transfers(&mut self, is_selected: impl Fn(&SavedTransfer) -> bool) -> Result<()> {
+    /// Stores each transfer for which `convert` returns true again, with its fingerprints. `convert` also gets
+    /// whether the transfer may be the last of its request.
+    fn rewrite_transfers(
+        &mut self,
+        convert: impl Fn(&mut SavedTransfer, bool) -> bool,
+    ) -> Result<()> {
         let (index, mut last_position) = (self.index, Some(-1));
         while let Some(after) = last_position {
             let query = "SELECT value FROM transfers WHERE position > ? ORDER BY position LIMIT ?";
-            let transfers: Vec<SavedTransfer> = index.list_values(query, (after, BATCH_SIZE))?;
-            transfers
-                .iter()
-                .filter(|it| is_selected(it))
-                .try_for_each(|saved| self.insert_transfer(saved))?;
+            let mut transfers: Vec<SavedTransfer> =
+                index.list_values(query, (after, BATCH_SIZE))?;
+            for request in transfers.chunk_by_mut(|left, right| left.request_id == right.request_id)
+            {
+                let last_offset = request.len() - 1;
+                for (offset, saved) in request.iter_mut().enumerate() {
+                    if convert(saved, offset == last_offset) {
+                        self.insert_transfer(saved)?;
+                    }
+                }
+            }
             index.insert_fingerprints(std::mem::take(&mut self.fingerprints))?;
             last_position = transfers.last().map(|saved| saved.get_position().max(after + 1));
         }
@@ -293,7 +303,7 @@ impl Update<'_> {
 
     /// Stores each transfer and call again, with its fingerprints.
     fn rewrite_entries(&mut self) -> Result<()> {
-        self.rewrite_transfers(|_| true)?;
+        self.rewrite_transfers(|_, _| true)?;
         let mut statement = self.index.connection.prepare("SELECT value, key FROM calls")?;
         let calls =
             statement.query_map([], |row| Ok((KeyDigest(row.get(1)?), decode_value(row)?)))?;

@@ -420,6 +420,7 @@ async fn join_feed(
             }
             indexed.checkpoints.extend(attachment.into_checkpoint());
         }
+        indexed.transfers.last_mut().map(SavedTransfer::mark_last_row);
         requests.push(indexed);
     }
     Ok(requests)

@@ -221,6 +221,13 @@ impl MockLedger {
         }
     }
 
+    /// Makes the runs so far those of format 5, which end before the one call with the lengths of their ids.
+    pub fn remove_id_lengths(&self) {
+        let lane = &mut self.state.borrow_mut().lane;
+        let requests = lane.iter_mut().flat_map(|link| &mut link.entries);
+        requests.for_each(|request| drop(request.calls.pop()));
+    }
+
     /// The validator that answers reads gets none of the payments that programs make from now on.
     pub fn start_lagging(&self) {
         let height = self.get_height();

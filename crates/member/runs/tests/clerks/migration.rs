@@ -112,3 +112,48 @@ async fn upgraded_index_keeps_the_payments_that_format_4_did_not_store_after_its
     host.expect_rows("b", "0,3,6", Ok(1)).await;
     host.expect_rows("c", "0,3,5", Err("--ignore-pruned-keys")).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn last_id_that_format_5_has_paid_or_stored_may_be_truncated_for_65_days() {
+    for has_old_index in [false, true] {
+        let (ledger, directory) = (MockLedger::new(0, None), tempfile::tempdir().unwrap());
+        let path = directory.path().join(Index::FILE_NAME);
+        let open_host = || Host { ledger: ledger.clone(), index: Index::open(&path, DAY).unwrap() };
+        let rows = "0,4,9,Rent,fee_1\n0,3,9,Rent,rent_1";
+        if has_old_index {
+            // The ledger keeps the lengths, so only the migration can mark the stored rows.
+            open_host().expect_rows("a", rows, Ok(2)).await;
+            downgrade_rows(&path, ledger.get_height());
+        } else {
+            Host::connect(&ledger).expect_rows("a", rows, Ok(2)).await;
+            ledger.remove_id_lengths();
+        }
+        let host = open_host();
+        host.expect_rows("b", "0,3,9,Rent,rent_10", Err("without a line ending")).await;
+        host.expect_rows("c", "0,4,9,Rent,fee_10\n0,3,9,Rent,rent_2", Ok(2)).await;
+        sleep(66 * DAY).await;
+        host.pay_with_key(8, 1, "");
+        host.expect_rows("b", "0,3,9,Rent,rent_10", Ok(1)).await;
+    }
+}
+
+/// Gives the index at `path` format 5. Each of its transfers has a strict id.
+fn downgrade_rows(path: &Path, height: Height) {
+    const EXACT_TAG: u8 = 3;
+    let connection = rusqlite::Connection::open(path).unwrap();
+    let mut statement = connection.prepare("SELECT position, value FROM transfers").unwrap();
+    let rows = statement.query_map([], |row| <(i64, Vec<u8>)>::try_from(row)).unwrap();
+    for (position, mut value) in Vec::from_iter(rows.map(Result::unwrap)) {
+        // A value ends with the tag of its id, the id's 9 bytes, its length and an optional checksum of 8 bytes.
+        value.truncate(value.len() - 9);
+        let tag_offset = value.len() - 10;
+        value[tag_offset] = EXACT_TAG;
+        connection
+            .execute("UPDATE transfers SET value = ? WHERE position = ?", (value, position))
+            .unwrap();
+    }
+    let gap = LedgerTime::default();
+    let progress = (height, height, gap, gap, Height(0), height, [Height(0); 2]);
+    connection.execute("REPLACE INTO progress VALUES (0, ?)", [encode(&progress)]).unwrap();
+    connection.pragma_update(None, "user_version", 5).unwrap();
+}
