@@ -124,6 +124,7 @@ fn list_stored_values() -> Seeds {
             quotas: vec![1],
             accounts,
             grant_count: 0,
+            unopened_count: 0,
             grants: Vec::new(),
         }),
     ]);

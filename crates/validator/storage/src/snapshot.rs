@@ -43,6 +43,8 @@ pub struct SnapshotChunk {
     /// The number of grants in the whole snapshot.
     pub grant_count: u32,
     pub grants: Vec<Grant>,
+    /// That of the snapshot's [`GrantTable`].
+    pub unopened_count: u32,
 }
 
 /// The first frame. The frames of the accounts follow, and then those of the grants.
@@ -52,7 +54,14 @@ struct SnapshotHeader {
     account_count: u32,
     quotas: Vec<u32>,
     #[borsh(deserialize_with = "deserialize_or_default")]
+    counts: GrantCounts,
+}
+
+#[derive(Default, BorshSerialize, BorshDeserialize)]
+struct GrantCounts {
     grant_count: u32,
+    #[borsh(deserialize_with = "deserialize_or_default")]
+    unopened_count: u32,
 }
 
 /// Items of one size, with a frame for each chunk, so that a chunk's offset follows from its index.
@@ -146,7 +155,8 @@ impl Snapshots {
         let mut writer = FrameWriter::create(&self.0)?;
         let (account_count, grant_count) =
             (accounts.len() as u32, grants.iterate_grants().count() as u32);
-        let header = SnapshotHeader { height, account_count, quotas: quotas.to_vec(), grant_count };
+        let counts = GrantCounts { grant_count, unopened_count: grants.get_unopened_count() };
+        let header = SnapshotHeader { height, account_count, quotas: quotas.to_vec(), counts };
         writer.append_frame(&encode(&header))?;
         ACCOUNT_LIST.write_items(&mut writer, accounts)?;
         GRANT_LIST.write_items(&mut writer, grants.iterate_grants())?;
@@ -168,9 +178,10 @@ impl Snapshots {
 
     fn read_file(&self, name: &str, height: Height) -> Result<Snapshot> {
         let reader = FrameReader::open(&self.0, name)?;
-        let SnapshotChunk { accounts, quotas, grants, .. } =
+        let SnapshotChunk { accounts, quotas, grants, unopened_count, .. } =
             read_chunks(&reader, height, 0..u32::MAX)?;
-        let grants = GrantTable::from_grants(&grants);
+        let grants =
+            GrantTable::from_grants(&grants).map(|it| it.with_unopened_count(unopened_count));
         let grants = grants.ok_or_else(|| reader.report_damage(FILE_HEADER_BYTES))?;
         Ok(Snapshot { height, accounts, quotas, grants })
     }
@@ -227,14 +238,15 @@ impl Snapshots {
 /// Joins the chunks at `indexes` of the snapshot of `height`.
 fn read_chunks(reader: &FrameReader, height: Height, indexes: Range<u32>) -> Result<SnapshotChunk> {
     let (header, offset) = reader.read_value::<SnapshotHeader>(FILE_HEADER_BYTES)?;
-    let SnapshotHeader { account_count, quotas, grant_count, .. } = header;
+    let SnapshotHeader { account_count, quotas, counts, .. } = header;
+    let GrantCounts { grant_count, unopened_count } = counts;
     if header.height != height {
         return Err(reader.report_damage(FILE_HEADER_BYTES));
     }
     let accounts = ACCOUNT_LIST.read_chunks(reader, (offset, account_count), indexes.clone())?;
     let grants_offset = offset + ACCOUNT_LIST.count_bytes(account_count);
     let grants = GRANT_LIST.read_chunks(reader, (grants_offset, grant_count), indexes)?;
-    Ok(SnapshotChunk { account_count, quotas, accounts, grant_count, grants })
+    Ok(SnapshotChunk { account_count, quotas, accounts, grant_count, grants, unopened_count })
 }
 
 pub(crate) fn format_name(height: Height) -> String {

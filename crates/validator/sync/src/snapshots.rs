@@ -152,7 +152,8 @@ impl Download {
         }
         let accounts = std::mem::take(&mut self.accounts);
         let state = client.verification_pool.install(|| State::new(accounts, chunk.quotas));
-        match (state, GrantTable::from_grants(&self.grants)) {
+        let grants = GrantTable::from_grants(&self.grants);
+        match (state, grants.map(|it| it.with_unopened_count(chunk.unopened_count))) {
             (Ok(state), Some(grants))
                 if state.root() == self.header.state_root
                     && grants.check_root(&self.header).is_ok() =>

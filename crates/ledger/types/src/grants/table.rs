@@ -174,8 +174,13 @@ impl GrantTable {
         Some(OwnerSummary { grants_digest, grantees: Vec::new() })
     }
 
-    fn get_unopened_count(&self) -> u32 {
+    /// The retired account numbers that remain to be opened without a quota. The root binds it.
+    pub fn get_unopened_count(&self) -> u32 {
         self.0.as_ref().map_or(0, |owners| owners.unopened_count)
+    }
+
+    pub fn with_unopened_count(&self, unopened_count: u32) -> Self {
+        TableUpdate { unopened_count, ..TableUpdate::new(self) }.into_table()
     }
 
     pub fn check_root(&self, header: &FinalityHeader) -> Result<(), GrantRootError> {
@@ -396,6 +401,6 @@ impl BorshDeserialize for GrantTable {
             let message = "the grants are out of order, or an owner has too many";
             io::Error::new(io::ErrorKind::InvalidData, message)
         })?;
-        Ok(TableUpdate { unopened_count, ..TableUpdate::new(&table) }.into_table())
+        Ok(table.with_unopened_count(unopened_count))
     }
 }

@@ -68,3 +68,19 @@ fn recovery_replays_the_grants_after_the_snapshot_and_refuses_a_forged_table() {
     source.storage.write_snapshot(height, &quotas, accounts.into_iter(), &forged).unwrap();
     assert!(matches!(source.storage.recover(), Err(StorageError::Grants(_))));
 }
+
+#[test]
+fn snapshot_and_sync_keep_the_count_of_retired_numbers_that_are_unopened() {
+    let source = Source::generate_with(SNAPSHOT_HEIGHT, None, |batch, height, _| {
+        let restart = RestartEffects { unopened_count: Some(7), ..Default::default() };
+        let decisions = GrantDecisions { restart: Some(restart.into()), ..Default::default() };
+        batch.set_grant_decisions((height == Height(10)).then_some(decisions));
+    });
+    let (_directory, storage) = open_storage(&source.epochs);
+    let forging: Behaviour = |_, response| edit_chunk(response, |chunk| chunk.unopened_count += 1);
+    assert!(matches!(source.sync(&storage, &[forging]), Err(SyncError::Unavailable(_))));
+    source.sync(&storage, &[HONEST]).unwrap();
+    for storage in [&source.storage, &storage] {
+        assert_eq!(storage.recover().unwrap().state.grants.get_unopened_count(), 7);
+    }
+}
