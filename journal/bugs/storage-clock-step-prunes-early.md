@@ -6,7 +6,7 @@
 
 **Cause.** Age counted from the earlier of the local clock and the ledger's time, and the ledger's time follows those clocks.
 
-**Fix.** A running node compares its wall clock with its monotonic clock each second, and stores each step in `clock-steps`. A prune computes what the clock showed the minimum age ago, across those steps.
+**Fix.** Once its clock has reached its newest batch, a running node compares its wall clock with its monotonic clock each second, and stores each step in `clock-steps`. A prune computes what the clock showed the minimum age ago, across those steps.
 
 **Cost.** A host that is suspended while the validator runs keeps its history longer by that time, at most by the minimum age.
 

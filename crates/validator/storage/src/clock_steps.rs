@@ -42,13 +42,16 @@ impl Storage {
     pub fn observe_clocks(&self, read_clocks: impl FnOnce() -> (Instant, u64)) -> Result<()> {
         let mut monitor = self.store.clock_monitor.lock();
         let (now, after_ms) = read_clocks();
-        let before_ms = match monitor.last_reading.replace((now, after_ms)) {
+        let newest_ms = self.store.history.get_finalized().map(|header| header.timestamp_ms);
+        let before_ms = match monitor.last_reading {
             Some((read_at, unix_ms)) => unix_ms + (now - read_at).as_millis() as u64,
-            // A clock that starts behind the history has stepped back, so its correction delays no prune.
-            None => {
-                after_ms.max(self.store.history.get_finalized().map_or(0, |it| it.timestamp_ms))
+            None if newest_ms.is_some_and(|newest_ms| newest_ms < after_ms + MIN_STEP_MS) => {
+                after_ms
             }
+            // A clock that has yet to reach the history may be unset, and its correction must delay no prune.
+            None => return Ok(()),
         };
+        monitor.last_reading = Some((now, after_ms));
         let steps = &mut monitor.steps;
         let had_steps = !steps.is_empty();
         // The clock was set back while the node was stopped.

@@ -131,6 +131,8 @@ fn status_names_each_wrong_clock() {
 fn step_of_all_clocks_ages_no_history_of_a_running_validator() {
     let (_machine, workspace) = (lock_machine(), Workspace::new());
     let devnet = workspace.start_devnet("--accounts 8 --set storage.snapshot_interval_heights=1");
+    // A validator watches its clock once it has history.
+    crate::storage::save_transfers(&workspace, 1);
     let _validators = start_wrapped_validators(&workspace, &devnet, |index| {
         workspace.write_file(&format!("clock-{index}"), "+0");
         format_clock_wrapper(index)

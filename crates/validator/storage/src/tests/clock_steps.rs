@@ -59,3 +59,11 @@ fn clock_that_runs_or_is_corrected_delays_no_prune() {
 fn history_is_kept_after_the_clock_steps_ahead_while_the_validator_is_stopped() {
     assert_eq!(prune_after_readings(20, &[(0, 20)], 45), Height(10));
 }
+
+#[test]
+fn correction_of_a_slow_clock_delays_no_prune_of_a_wiped_or_restored_validator() {
+    for start_height in [0, 5] {
+        let first_height = prune_after_readings(start_height, &[(0, 1), (0, 45)], 45);
+        assert_eq!(first_height, Height(35), "start at height {start_height}");
+    }
+}
