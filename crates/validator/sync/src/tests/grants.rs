@@ -73,7 +73,7 @@ fn recovery_replays_the_grants_after_the_snapshot_and_refuses_a_forged_table() {
 fn snapshot_and_sync_keep_the_count_of_retired_numbers_that_are_unopened() {
     let source = Source::generate_with(SNAPSHOT_HEIGHT, None, |batch, height, _| {
         let restart = RestartEffects { unopened_count: Some(7), ..Default::default() };
-        let decisions = GrantDecisions { restart: Some(restart.into()), ..Default::default() };
+        let decisions = GrantDecisions { restart: Some(restart), ..Default::default() };
         batch.set_grant_decisions((height == Height(10)).then_some(decisions));
     });
     let (_directory, storage) = open_storage(&source.epochs);
