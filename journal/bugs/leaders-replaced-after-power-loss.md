@@ -11,7 +11,7 @@ A model-made run of 400 validators at the peak load found it. After the restart,
 - Answers that arrived after the term counted as unsolicited bytes. The former leader paused 14 honest links in that second.
 
 **Fix.** No deadline has changed. The leader keeps each report that it receives or has watched, serves it at once at four times a member's share, and pulls only those that it lacks.
-A watcher names all its missing reports when the first is due. A late answer to a pull is free.
+A watcher names all its missing reports at the last poll before the first is due. A late answer to a pull is free.
 
 | Variant, on the simulated seed that failed | Pulls | The successor |
 | --- | --- | --- |
@@ -27,3 +27,14 @@ A watcher names all its missing reports when the first is due. A late answer to 
 
 **Tests.** `power_loss_of_all_validators_replaces_only_the_leader_that_restarted`, with its seeds unchanged, and the unit tests `r4_leader_pulls_no_report_that_it_has_and_queues_it_again_only_when_none_of_it_is_queued`,
 `r4_report_gets_four_times_the_share_of_a_member` and `r4_watcher_names_the_reports_of_a_whole_wait_in_one_notice`.
+
+**Other rows.** Simulated, with `case CASE --validators 16 --large-machines 8 --requests 100 --steal 100 --library-clients --duration 20 --seeds 48`. Each cell has c2ec05a7 and then 4a9b7a72,
+which also has [a floor under the batch interval](crashed-third-exceeds-settled-p99.md). Two of the three new misses of G2 do not occur without that floor.
+
+| Case | Median settled p99, ms | Seeds that miss G2 | G3 | P8 |
+| --- | --- | --- | --- | --- |
+| `crash` | 926; 979 | 0; 1 | 16; 16 | 0; 0 |
+| `junk-proofs` | 958; 905 | 0; 0 | 15; 12 | 0; 0 |
+| `colluding` | 963; 974 | 0; 0 | 1; 1 | 5; 6 |
+| `flood` | 951; 995 | 0; 2 | 14; 17 | 5; 5 |
+| `stall` | 495; 495 | 0; 0 | 0; 0 | 0; 0 |

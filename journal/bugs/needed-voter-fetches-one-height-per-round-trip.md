@@ -15,3 +15,5 @@ So a slow voter that every quorum needed, 8 heights behind, got one height in ea
 Pulling proofs beside the heights changed little by itself: 12 of 48 in the first test. Checking batches at any lag, once every ordered height is certified, gave 9 of 48. With both and this fix, the second test failed on 15 of 24, against 7 with the fix alone.
 
 **Tests.** The first of those, and `f4_every_request_of_a_short_lag_is_repeated_until_it_is_answered`.
+
+The first test is not free of failures: after later changes had redrawn its runs, 1 of 32 seeds replaced an honest leader. Its default seeds pass.

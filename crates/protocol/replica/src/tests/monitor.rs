@@ -210,10 +210,10 @@ fn l4_two_trials_are_prompt_and_later_ones_back_off_until_they_are_forgotten() {
 
 #[test]
 #[ignore = "known failure: after two trials, the backoff keeps a slow leader for 64 s and then 300 s"]
-fn l4_each_of_four_slow_leaders_in_a_row_gets_a_complaint_within_ten_seconds() {
+fn l4_each_of_six_slow_leaders_in_a_row_gets_a_complaint_after_one_slow_period() {
     let mut fixture = Fixture::create_idle();
-    let delays_ms: Vec<_> = (0..4).map(|_| fixture.run_term(900).unwrap().0).collect();
-    assert!(delays_ms.iter().all(|&delay_ms| delay_ms <= 10_000), "delays_ms is {delays_ms:?}");
+    let delays_ms: Vec<_> = (0..6).map(|_| fixture.run_term(900).unwrap().0).collect();
+    assert!(delays_ms.iter().all(|&delay_ms| delay_ms <= 4520), "delays_ms is {delays_ms:?}");
 }
 
 #[test]
@@ -477,6 +477,20 @@ fn r3_leader_with_rare_batches_cannot_stop_the_clock_for_more_than_half_of_the_t
         assert_eq!(complaint, None);
     }
     assert!((28_000..30_000).contains(&(fixture.read_clock_ms() - start_ms)));
+}
+
+#[test]
+fn r3_leader_with_rare_batches_and_a_timely_quorum_cannot_stop_the_clock_either() {
+    let mut fixture = Fixture::create_idle();
+    let (start_ms, end_ms) = (fixture.read_clock_ms(), fixture.now.monotonic_ms + 60_000);
+    while fixture.now.monotonic_ms < end_ms {
+        fixture.now.monotonic_ms += 10;
+        fixture.observation.timely_reply_ms = fixture.now.monotonic_ms;
+        fixture.run_pipeline(1000, 10_000, (2000, 2000));
+        fixture.monitor.check_leader(fixture.now, &SETTINGS, &fixture.observation);
+    }
+    let elapsed_ms = fixture.read_clock_ms() - start_ms;
+    assert!(elapsed_ms >= 28_000, "the clock ran for {elapsed_ms} ms");
 }
 
 #[test]

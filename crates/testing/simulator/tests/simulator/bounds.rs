@@ -93,7 +93,6 @@ fn summarize_ratios(runs: &[Run], measure: fn(&Report) -> u64) -> (f64, f64) {
 }
 
 // A known failure: 7 kinds exceed the delay bound, with up to 5.4 s, and the p99 ratio reaches 2.55.
-// With `FUZZ_FACTOR=4`, the stall of seed 10 ends it first.
 #[test]
 #[should_panic(expected = "delay from the onset")]
 fn five_faulty_of_sixteen_keep_the_delay_bound_and_at_most_double_the_settled_p99() {

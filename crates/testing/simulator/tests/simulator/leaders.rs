@@ -24,8 +24,8 @@ fn create_slow_voter(seed: u64, pause_ms: u64) -> Scenario {
     scenario
 }
 
-fn create_omitted_slow_voter(seed: u64) -> Scenario {
-    let mut scenario = create_slow_voter(seed, 450);
+fn create_omitted_slow_voter(seed: u64, pause_ms: u64) -> Scenario {
+    let mut scenario = create_slow_voter(seed, pause_ms);
     scenario.config.tuning.replacement.quorum_delay_factor = 0;
     scenario
 }
@@ -44,19 +44,35 @@ fn slow_voter_that_every_quorum_needs_replaces_no_leader() {
 #[test]
 #[ignore = "known failure: seed 2 has a p50 of 675 ms and no trial, expected 1 or 2"]
 fn slow_voter_that_the_quorum_delay_omits_causes_at_most_two_trials() {
-    check_seeds(4, create_omitted_slow_voter, |_, report| {
-        (1..=2).contains(&report.honest_replacement_count)
-    });
+    check_seeds(
+        4,
+        |seed| create_omitted_slow_voter(seed, 450),
+        |_, report| (1..=2).contains(&report.honest_replacement_count),
+    );
+}
+
+#[test]
+#[ignore = "known failure: one seed replaces three honest leaders, expected 1 or 2"]
+fn voter_with_longer_pauses_that_the_quorum_delay_omits_causes_at_most_two_trials() {
+    check_seeds(
+        4,
+        |seed| create_omitted_slow_voter(seed, 650),
+        |_, report| (1..=2).contains(&report.honest_replacement_count),
+    );
 }
 
 #[test]
 fn slow_voter_that_the_quorum_delay_omits_causes_at_most_two_trials_and_one_if_batches_are_late() {
     /// The timer `late_batch` of rule L4, without a load or a quorum delay.
     const LATE_BATCH_MS: u64 = 750;
-    check_seeds(4, create_omitted_slow_voter, |_, report| {
-        let min_count = u64::from(report.get_percentile_ms(50) > LATE_BATCH_MS);
-        (min_count..=2).contains(&report.honest_replacement_count)
-    });
+    check_seeds(
+        4,
+        |seed| create_omitted_slow_voter(seed, 450),
+        |_, report| {
+            let min_count = u64::from(report.get_percentile_ms(50) > LATE_BATCH_MS);
+            (min_count..=2).contains(&report.honest_replacement_count)
+        },
+    );
 }
 
 /// Two of seven validators crash at `return_ms`, as a third returns that has missed every height since the onset.
@@ -222,6 +238,7 @@ fn leader_that_delays_certificates_is_replaced_after_two_that_were_silent() {
 }
 
 /// Two faulty leaders leave a certified batch without a proof. The successor's first QC then waits for a slow voter.
+// A known failure with `FUZZ_FACTOR=4`: an honest leader was replaced on 1 of 32 seeds. The default seeds pass.
 #[test]
 fn successor_has_an_inherited_batch_proved_while_it_waits_for_a_slow_voter() {
     const PAUSE_MS: u64 = 650;

@@ -83,9 +83,8 @@ struct Service {
     peers: watch::Receiver<PeerTable>,
     /// The last value of `aggregated_height` that the scheduler knows.
     known_height: Option<Height>,
-    /// The finalized head at the start, up to which the scheduler does not know the batches' ages.
-    initial_head: FinalizedHead,
-    /// The timestamp of the first of those batches that the aggregate lacks.
+    /// The timestamp of the first finalized batch that the aggregate lacks. The scheduler does not know
+    /// the age of one that precedes this process, or that this validator has fetched.
     inherited_timestamp_ms: Option<u64>,
     /// When the last job ended, while its proving keys are still cached.
     idle_since: Option<Instant>,
@@ -158,7 +157,6 @@ fn run_scheduler(handles: Arc<Handles>, inbox: &mut Inbox) -> Result<(), NodeErr
         colluder: None,
         peers,
         known_height: None,
-        initial_head,
         inherited_timestamp_ms: None,
         idle_since: None,
         pause: None,
@@ -215,19 +213,22 @@ impl Service {
                 let (span, bytes) = (Span::from_origin(history.get_position(height)), bytes.into());
                 scheduler.handle_stored_aggregate(now_ms, RangeProof { span, bytes });
             }
-            self.inherited_timestamp_ms = self.find_inherited_timestamp_ms();
+            self.inherited_timestamp_ms = None;
         }
+        self.inherited_timestamp_ms =
+            self.inherited_timestamp_ms.or_else(|| self.find_inherited_timestamp_ms());
         let requested_height = self.handles.aggregation.requested_height.load(Ordering::Relaxed);
         self.scheduler.handle_flush_request(self.history.get_position(Height(requested_height)));
         Ok(())
     }
 
-    /// `None` if the aggregate covers `initial_head`, whose timestamp stands in for an unreadable batch.
+    /// `None` if the aggregate covers the finalized head, whose timestamp stands in for an unreadable batch.
     fn find_inherited_timestamp_ms(&self) -> Option<u64> {
-        let height = self.known_height.unwrap_or_default().next();
-        (height <= self.initial_head.height).then(|| {
+        let (height, head) =
+            (self.known_height.unwrap_or_default().next(), *self.handles.finalized_head.borrow());
+        (height <= head.height).then(|| {
             let batch = self.handles.storage.read_batch(height);
-            batch.map_or(self.initial_head.timestamp_ms, |batch| batch.header().timestamp_ms)
+            batch.map_or(head.timestamp_ms, |batch| batch.header().timestamp_ms)
         })
     }
 

@@ -1,6 +1,7 @@
 //! Real validators in this process, with real sockets, disks and proofs, driven over HTTP.
 
 mod aggregation;
+mod aggregation_lag;
 mod cluster;
 mod history;
 mod lanes;
