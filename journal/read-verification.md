@@ -39,6 +39,7 @@ A statement, the past balance of one account, and the completeness of a search h
 A part of the page counts as confirmed only if it has an entry, or [a faulty witness could shorten every page](bugs/late-witness-shortens-pruned-search-for-ever.md). A witness that fails to confirm [is asked last](bugs/late-silent-witness-delays-every-page.md), and so is a suspended one.
 
 **Cost.** From 10 validators on, four compute each page instead of two. A search of pruned heights downloads the member's feed of those heights. The feed of pruned heights from version 0.1.0 is refused without `--validator`, since nothing proves it.
+The checks of earlier payments still accept the own log of those heights. A refusal there would be permanent, and would lead users to `--ignore-pruned-keys`, which sees no such payment at all.
 
 **Open.** From 13 validators on, the own one and three witnesses are within f. Only a proof for every page closes that, and a member's month-end statements would then read its whole feed once for each account.
 A chain for each account would make that cheap, and needs a new header. `own_validator_and_three_witnesses_of_thirteen_change_no_past_balance` shows it.

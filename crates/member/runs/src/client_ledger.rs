@@ -42,7 +42,7 @@ impl ClientLedger {
     ) -> Self {
         let [rows, keys] = [Lane::Rows, Lane::Keys]
             .map(|lane| LaneReader::new(&client, signer.member(), lane).with_timeout(timeout));
-        Self { client, signer, rows, keys, history, timeout }
+        Self { client, signer, rows, keys, history: history.accept_own_log(), timeout }
     }
 
     pub fn client(&self) -> &Client {

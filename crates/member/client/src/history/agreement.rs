@@ -50,13 +50,23 @@ impl HistoryReader {
         let (page, is_agreed) = self.read_first_page(path, is_prefix).await?;
         if is_agreed || self.client.route.is_pinned() {
             return Ok(page);
-        } else if let Some(confirmed) = Box::pin(self.confirm_page(path, page, is_prefix)).await {
-            return Ok(confirmed);
-        } else if let Some(proved) = prove_page.await? {
+        }
+        let page = match Box::pin(self.confirm_page(path, page, is_prefix)).await {
+            Ok(confirmed) => return Ok(confirmed),
+            Err(unconfirmed) => unconfirmed,
+        };
+        if let Some(proved) = prove_page.await? {
             return Ok(proved);
         }
         let reader = Self { trusted_validator: None, ..self.clone() };
-        Ok(Box::pin(reader.read_first_page(path, is_prefix)).await?.0)
+        match Box::pin(reader.read_first_page(path, is_prefix)).await {
+            Err(ClientError::Pruned(_) | ClientError::UnconfirmedPruning { .. })
+                if self.accepts_own_log =>
+            {
+                Ok(page)
+            }
+            result => Ok(result?.0),
+        }
     }
 
     /// The page of the trusted validator with `false`, or that of more validators than may be faulty with `true`.

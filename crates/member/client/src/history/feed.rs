@@ -114,7 +114,15 @@ impl HistoryReader {
         let ProvedFeed { page, header, .. } = &*proved;
         let first_height = header.lanes.map_or(header.height.next(), |lanes| lanes.first_height);
         if cursor.height < first_height {
-            return self.read_unproved_feed(member, query, Some(first_height.previous())).await;
+            return match self.read_unproved_feed(member, query, Some(first_height.previous())).await
+            {
+                // The own log may still prove the later heights that the others have pruned.
+                Err(ClientError::Pruned(problem)) => {
+                    let first_height = problem.first_height.min(Some(first_height));
+                    Err(ClientError::Pruned(Problem { first_height, ..problem }))
+                }
+                result => result,
+            };
         }
 
         // A cached proof may be older than a height that this client has verified since.

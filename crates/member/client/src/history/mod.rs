@@ -43,6 +43,8 @@ pub struct HistoryReader {
     trusted_validator: Option<ValidatorIndex>,
     /// The read names the heights that it omits, so it need not wait for a validator that is down.
     reports_omission: bool,
+    /// See [`Self::accept_own_log`].
+    accepts_own_log: bool,
     /// A proof contradicts this refusal, so it counts as no answer.
     disproved_refusal: Option<ErrorCode>,
     timeout: Duration,
@@ -65,6 +67,7 @@ impl HistoryReader {
             client: client.copy_route(),
             trusted_validator,
             reports_omission: false,
+            accepts_own_log: false,
             disproved_refusal: None,
             timeout,
             height_poll: Arc::default(),
@@ -77,6 +80,13 @@ impl HistoryReader {
     #[must_use]
     pub fn with_timeout(self, timeout: Duration) -> Self {
         Self { timeout, ..self }
+    }
+
+    /// Accepts the trusted validator's page of heights that have no proof and that the others have pruned. It is
+    /// for a search of earlier payments in the heights of release 1, whose only alternative is to ignore them.
+    #[must_use]
+    pub fn accept_own_log(self) -> Self {
+        Self { accepts_own_log: true, ..self }
     }
 
     /// Reads one page. For the next, repeat `query` with the page's `to_height` and `next_cursor`.

@@ -42,12 +42,13 @@ pub(super) type WitnessFailures = Mutex<BTreeMap<ValidatorIndex, WitnessFailure>
 impl HistoryReader {
     /// Returns `page`, the trusted validator's answer for `path`, or the longest part of it that enough others
     /// confirm. Such a part has an entry, so that a faulty witness cannot prolong a read without a bound.
+    /// Otherwise the error is `page`.
     pub(super) async fn confirm_page<T: Page>(
         &self,
         path: &str,
         page: T,
         is_prefix: PrefixTest<'_, T>,
-    ) -> Option<T> {
+    ) -> Result<T, T> {
         let faulty_count = self.client.committee().max_faulty();
         let required_count = faulty_count.min(MAX_CONFIRMATIONS);
         // The silent ones together may take only a part of the timeout.
@@ -71,19 +72,19 @@ impl HistoryReader {
                     _ if is_confirmed => missing_count -= 1,
                     Some(Ok(other)) if is_prefix(&other, &page) => prefixes.push(other),
                     // Only f confirmations refute another page.
-                    Some(Ok(_)) if required_count < faulty_count => return None,
+                    Some(Ok(_)) if required_count < faulty_count => return Err(page),
                     _ => {}
                 }
             }
         }
         if missing_count == 0 {
-            return Some(page);
+            return Ok(page);
         }
         let index = prefixes.iter().position(|short| {
             prefixes.iter().filter(|long| is_prefix(short, long)).count() < missing_count
                 && prefixes.iter().filter(|long| !is_prefix(long, short)).count() >= missing_count
-        })?;
-        Some(prefixes.swap_remove(index)).filter(Page::has_entries)
+        });
+        index.map(|index| prefixes.swap_remove(index)).filter(Page::has_entries).ok_or(page)
     }
 
     /// Returns whether `witness` confirms the whole of `page`, and its answer.

@@ -147,7 +147,7 @@ impl KeylessIndexer {
             ids: HashSet::new(),
         });
         let feed = HistoryReader::new(client, Some(ValidatorIndex(member.0)), READ_TIMEOUT);
-        Self { state: state.clone(), feed, lanes }
+        Self { state: state.clone(), feed: feed.accept_own_log(), lanes }
     }
 
     /// Starts the index anew unless it was built beside the present database, and goes back to the

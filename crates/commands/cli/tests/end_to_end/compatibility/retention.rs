@@ -100,9 +100,6 @@ fn reads_after_pruning_start_at_the_first_kept_height_and_say_so() {
         let response = http.get(format!("{}/v1/{path}", devnet.get_field(index, "api_url"))).send();
         response.unwrap().text().unwrap()
     };
-    wait_until("every validator has noticed its prune", || {
-        (0..4).all(|index| fetch_text(index, "headers?from=1").contains("history_pruned"))
-    });
     let saved = workspace.expect_json(0, &format!("{TRANSFER} --reference RECENT"));
     let (height, timeout) = (&saved["height"], "--cluster net --timeout 300");
     let (feed, statement) =
@@ -183,14 +180,48 @@ fn own_feed_is_read_from_and_to_a_pruned_time_of_release_1() {
 }
 
 #[test]
+fn new_host_pays_a_file_after_the_heights_of_release_1_are_pruned() {
+    let (_machine, Fixtures { workspace, .. }) = (lock_machine(), Fixtures::copy());
+    let _devnet = start_pruned_devnet(&workspace, "").0;
+    fs::remove_dir_all(workspace.get_path("net/payment-index")).unwrap();
+    workspace.write_file("new.csv", "from,to,amount,reference\n0,1,77,NEW\n");
+    workspace.expect_json(0, "submit --cluster net --transfers new.csv --timeout 300");
+}
+
+#[test]
+fn mirror_of_a_pruned_ledger_reads_archives_that_arrive_after_its_start() {
+    let (_machine, Fixtures { workspace, .. }) = (lock_machine(), Fixtures::copy());
+    let (_devnet, saved) = start_pruned_devnet(&workspace, "");
+    let mut mirror = crate::epochs::mirror::Mirror::start(&workspace, "--cluster net");
+    wait_until("the mirror asks for archives", || {
+        mirror.get_json("/v1/status")["problem"].to_string().contains("put archives")
+    });
+    for entry in workspace.get_path(ARCHIVES).read_dir().unwrap().flatten() {
+        if entry.path().extension() == Some("archive".as_ref()) {
+            fs::hard_link(
+                entry.path(),
+                workspace.get_path("mirror/archives").join(entry.file_name()),
+            )
+            .unwrap();
+        }
+    }
+    mirror.wait_for_height(saved["height"].as_u64().unwrap());
+}
+
+#[test]
 fn gateway_compares_a_run_with_the_retained_history() {
     let (_machine, Fixtures { workspace, .. }) = (lock_machine(), Fixtures::copy());
     let devnet = start_pruned_devnet(&workspace, "").0;
     fs::remove_dir_all(workspace.get_path("data")).unwrap();
     let (_process, caller) = start_gateway(&workspace, CREATE);
     caller.wait_until_ready();
-    let search = caller.get_json("/v1/feed?reference=RECENT");
-    assert_eq!(search["entries"], serde_json::json!([]), "the own log is incomplete: {search}");
+    // Only the own log has the heights of release 1, and nothing proves them.
+    assert_eq!(caller.get_json("/v1/feed?reference=RECENT")["code"], "history_pruned");
+    let search = "feed --cluster net --member 0 --validator 0 --reference RECENT --timeout 300";
+    assert!(
+        workspace.expect_json(0, search)["pruned_height"].is_null(),
+        "the own log is incomplete"
+    );
     devnet.kill_validators(&[0]);
     wait_until("a search finds the history pruned", || {
         caller.get_json("/v1/feed?reference=RECENT")["code"] == "history_pruned"
@@ -469,6 +500,15 @@ fn start_pruned_devnet(
     wait_until("every validator has pruned", || {
         (0..4).all(|index| {
             workspace.get_path(&format!("net/validator-{index}/data/retention")).exists()
+        })
+    });
+    let http = reqwest::blocking::Client::builder().no_proxy().build().unwrap();
+    wait_until("every validator has noticed its prune", || {
+        (0..4).all(|index| {
+            let response = http
+                .get(format!("{}/v1/headers?from=1", devnet.get_field(index, "api_url")))
+                .send();
+            response.unwrap().status() == 410
         })
     });
     (devnet, saved)
