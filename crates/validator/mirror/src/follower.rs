@@ -27,7 +27,7 @@ const RESPONSE_TIMEOUT: Duration = Duration::from_secs(5);
 const IDLE_INTERVAL: Duration = Duration::from_millis(250);
 /// A round of repair may take this long, and the next starts as long after it.
 const REPAIR_INTERVAL: Duration = Duration::from_secs(2);
-/// Between attempts to read damaged heights from the archives, each of which lists all files.
+/// Between attempts to read damaged or missing heights from the archives, each of which lists all files.
 const ARCHIVE_REPAIR_INTERVAL: Duration = Duration::from_secs(10);
 
 pub(crate) struct Fetcher {
@@ -56,9 +56,16 @@ impl Fetcher {
         if let Err(error) = self.read_archives() {
             tracing::warn!(%error, "cannot read the archives, so validators must supply their heights");
         }
-        let [mut repair_at, mut archive_repair_at] = [Instant::now(); 2];
+        let [mut repair_at, mut archive_repair_at, mut archive_read_at] = [Instant::now(); 3];
         while !handles.supervisor.is_stopping() {
             let mut result = self.fetch_next_heights(&client);
+            // The archives may have grown, or reach into epochs that were unknown at the start.
+            if result.is_err() && archive_read_at <= Instant::now() {
+                if let Err(error) = self.read_archives() {
+                    tracing::debug!(%error, "cannot read the archives");
+                }
+                archive_read_at = Instant::now() + ARCHIVE_REPAIR_INTERVAL;
+            }
             if archive_repair_at <= Instant::now() && !handles.storage.list_gaps().is_empty() {
                 if let Err(error) = self.repair_from_archives() {
                     tracing::warn!(%error, "cannot repair the store from the archives");
@@ -77,7 +84,7 @@ impl Fetcher {
                     return Err(NodeError::Halted(error.to_string()));
                 }
                 Err(error) => handles.progress.report_failure(format!(
-                    "{error}; if the validators have pruned it, put archives of it into {} and start again",
+                    "{error}; if the validators have pruned it, put archives of it into {}",
                     handles.archive_directory.display()
                 )),
             }

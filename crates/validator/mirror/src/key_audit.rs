@@ -34,6 +34,7 @@ impl KeyAudit {
         while let Err(error) = self.follow_store() {
             if !self.handles.supervisor.is_stopping() {
                 tracing::warn!(%error, "cannot search for repeated keys; retrying");
+                self.handles.progress.record_key_search_failure();
             }
             if self.wait_for_stop(RETRY_DELAY) {
                 break;

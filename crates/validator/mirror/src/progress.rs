@@ -37,6 +37,7 @@ struct State {
     gap: Option<Range<Height>>,
     failing_tasks: Vec<&'static str>,
     repeated_key_count: u64,
+    is_key_search_failing: bool,
 }
 
 #[derive(Serialize, utoipa::ToSchema)]
@@ -83,9 +84,16 @@ impl Progress {
         self.state.lock().aggregated_height = height;
     }
 
-    /// Returns the earlier count.
+    /// Records a search that has succeeded. Returns the earlier count.
     pub fn replace_repeated_key_count(&self, count: u64) -> u64 {
-        std::mem::replace(&mut self.state.lock().repeated_key_count, count)
+        let mut state = self.state.lock();
+        state.is_key_search_failing = false;
+        std::mem::replace(&mut state.repeated_key_count, count)
+    }
+
+    pub fn record_key_search_failure(&self) {
+        self.state.lock().is_key_search_failing = true;
+        self.metrics.maintenance_failures.inc();
     }
 
     pub fn set_storage_state(&self, storage: &Storage) {
@@ -142,7 +150,12 @@ impl Progress {
             epoch: self.epochs.get_latest().epoch().0,
             is_ready: problem.is_none(),
             problem,
-            failing_tasks: state.failing_tasks.clone(),
+            failing_tasks: state
+                .failing_tasks
+                .iter()
+                .copied()
+                .chain(state.is_key_search_failing.then_some("key_search"))
+                .collect(),
             repeated_key_count: state.repeated_key_count,
             heights: MirrorHeights {
                 finalized: state.finalized.height.0,

@@ -40,6 +40,31 @@ pub fn list_archives(path: &Path, epochs: &EpochHistory) -> Result<Vec<(PathBuf,
     defects.into_iter().next().map_or(Ok(archives), |(_, error)| Err(error))
 }
 
+/// [`list_archives`] for each of `paths` in turn. A restart that any of them has applies to all.
+pub fn list_archive_series(
+    paths: &[PathBuf],
+    epochs: &EpochHistory,
+) -> Result<Vec<(PathBuf, Range<Height>)>> {
+    let [path] = paths else {
+        let mut files = Vec::new();
+        for path in paths {
+            match path.is_dir() {
+                true => {
+                    files.extend(list_archive_paths(&Directory::new(path, epochs.genesis_root()))?)
+                }
+                false => files.push(path.clone()),
+            }
+        }
+        let mut defects = Vec::new();
+        let mut archives = sort_archives(files, epochs, &mut defects)?;
+        archives.sort_by_key(|(file, _)| {
+            paths.iter().position(|it| it == file || Some(&**it) == file.parent())
+        });
+        return defects.into_iter().next().map_or(Ok(archives), |(_, error)| Err(error));
+    };
+    list_archives(path, epochs)
+}
+
 /// Like [`list_archives`], but it adds each file of a directory whose header is defective to `defects`.
 pub(crate) fn list_readable_archives(
     path: &Path,
@@ -49,8 +74,18 @@ pub(crate) fn list_readable_archives(
     if !path.is_dir() {
         return Ok(vec![(path.to_owned(), ArchiveReader::open(path, epochs)?.get_heights())]);
     }
+    let paths = list_archive_paths(&Directory::new(path, epochs.genesis_root()))?;
+    sort_archives(paths, epochs, defects)
+}
+
+/// Also appends their seals to `epochs`.
+fn sort_archives(
+    paths: Vec<PathBuf>,
+    epochs: &EpochHistory,
+    defects: &mut Vec<(PathBuf, StorageError)>,
+) -> Result<Vec<(PathBuf, Range<Height>)>> {
     let mut files = Vec::new();
-    for path in list_archive_paths(&Directory::new(path, epochs.genesis_root()))? {
+    for path in paths {
         match ArchiveFile::open(&path, epochs) {
             Err(error) if error.is_archive_defect() => defects.push((path, error)),
             file => files.push((Reverse(file?.get_restart_order()), path)),

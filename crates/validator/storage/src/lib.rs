@@ -69,7 +69,7 @@ pub use archive_directory::{
 pub use archive_export::{ExportSummary, check_archives, extend_archives};
 pub use archive_series::{
     ImportSummary, find_archived_opening, find_omitted_archive_height, import_archives,
-    list_archives, search_archives,
+    list_archive_series, list_archives, search_archives,
 };
 pub use archive_set::ArchiveSet;
 pub use backup::{BackupDefect, BackupSummary, create_backup, restore_backup, verify_backup};

@@ -126,8 +126,7 @@ impl Arguments {
             |path| OutputFile::create(path, has_header("height,index,timestamp_ms,member,"));
         let output = self.transfers.as_deref().map(create_output).transpose()?;
         let writer = output.map(|output| create_csv_writer().has_headers(true).from_writer(output));
-        let archives = self.archive.iter().map(|path| storage::list_archives(path, &epochs));
-        let mut archives: Vec<_> = archives.flatten_ok().try_collect()?;
+        let mut archives = storage::list_archive_series(&self.archive, &epochs)?;
         let mut run = Verification::start(&self, &epochs, state, temporary.path())?;
         run.writer = writer;
         let first_height = run.report.resumed_height.unwrap_or_default();

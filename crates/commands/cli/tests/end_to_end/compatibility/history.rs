@@ -223,6 +223,16 @@ fn mirror_prunes_old_heights_and_still_dumps_them() {
         mirror.get_json("/v1/transfers")["code"] == "history_pruned"
     });
     assert_eq!(read_dump(), expected);
+    let search = format!("/v1/members/0/feed?reference=7&cursor={height}-0");
+    wait_until("the mirror searches", || mirror.get_json(&search)["is_caught_up"] == true);
+    mirror.kill();
+    std::fs::remove_dir_all(workspace.get_path("mirror/store")).unwrap();
+    let mut mirror = Mirror::start(&workspace, arguments);
+    mirror.wait_for_height(height);
+    wait_until("the mirror prunes its replay", || {
+        mirror.get_json("/v1/transfers")["code"] == "history_pruned"
+    });
+    wait_until("the mirror searches again", || mirror.get_json(&search)["is_caught_up"] == true);
     mirror.kill();
     let [archives, moved] = ["mirror/archives", "moved"].map(|name| workspace.get_path(name));
     std::fs::rename(&archives, &moved).unwrap();

@@ -64,6 +64,25 @@ fn archives_of_a_restarted_ledger_replay_without_the_discarded_heights() {
 }
 
 #[test]
+fn archives_that_are_named_separately_replay_without_the_discarded_heights() {
+    for Fixtures { workspace, genesis_root, expected } in copy_restarted_ledgers() {
+        let mut names = Vec::new();
+        for entry in workspace.get_path("archives-0").read_dir().unwrap().flatten() {
+            let name = format!("archives-0/{}", entry.file_name().display());
+            if name.ends_with(".archive") {
+                names.push(name);
+            }
+        }
+        names.sort();
+        // It follows an archive of the heights that it replaces.
+        names.insert(3, "kept.archive".to_owned());
+        let ledger = format!("--genesis-root {genesis_root} --genesis-file net/genesis.json");
+        let verify = format!("history verify {ledger} --archive {}", names.join(" --archive "));
+        assert_eq!(workspace.expect_json(0, &verify)["header_digest"], expected["header_digest"]);
+    }
+}
+
+#[test]
 fn restarted_ledger_continues_from_its_data_directories_or_from_its_backup_alone() {
     for has_disks in [true, false] {
         for fixtures in copy_restarted_ledgers() {

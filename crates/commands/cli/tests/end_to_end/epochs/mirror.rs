@@ -353,6 +353,18 @@ fn mirror_equals_the_honest_validators_although_one_lies() {
 }
 
 #[test]
+fn status_of_a_mirror_names_a_failing_search_for_repeated_keys() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let _devnet = workspace.start_devnet("--accounts 8");
+    std::fs::create_dir(workspace.get_path("mirror")).unwrap();
+    std::os::unix::fs::symlink("../volume", workspace.get_path("mirror/keys")).unwrap();
+    let mirror = Mirror::start(&workspace, AS_MEMBER);
+    wait_until("the status names the search", || {
+        mirror.get_json("/v1/status")["failing_tasks"] == json!(["key_search"])
+    });
+}
+
+#[test]
 fn mirror_detects_a_key_that_paid_twice() {
     let (_machine, workspace) = (lock_machine(), Workspace::new());
     let devnet = workspace.start_devnet("--accounts 8");
