@@ -6,6 +6,7 @@ Testers stopped or exhausted a server in five ways, each within the stated limit
 | --- | --- |
 | Running calls | `CallPermits`, by `CallerId`. A gateway's caller is a token's name |
 | Bodies of running calls | `CallPermits` of their own, one for each 2 KiB |
+| Unresolved transfers at a gateway | [An equal share for each name](bugs/token-fills-send-window.md), once the window is full |
 | Connections and buffered bytes | The registry closes a connection of the largest `CallerId`, and no longer only of the largest address |
 | Blocking threads, and pages of key lanes | A `FairSemaphore` in front of the runtime's own queue |
 
@@ -13,6 +14,9 @@ Testers stopped or exhausted a server in five ways, each within the stated limit
 Permits refuse one call instead, and already have a reserve for light callers.
 A first version counted bodies as calls. Two members could then push a validator into that reserve, where a share of 47 permits refuses every request of over 94 KiB.
 So bodies have their own permits, and a caller that holds none may take one body of any size.
+
+The permit of a body is taken from its `content-length`, before the body is read. At first it was taken afterwards, so a flood of 1 MiB calls was buffered only to be refused, and filled `max_buffered_bytes`.
+A refused body must still be read, or the refusal is lost. Over HTTP/1.1 that is paced to 64 MiB/s in all. Over HTTP/2 a pause would stop the connection's other calls, so it is not.
 
 **Lane reads.** Sending old pages to the bulk threads was rejected by reading, because those wait for proofs, and a gateway with a new cache would catch up slowly under load.
 
@@ -22,22 +26,16 @@ So bodies have their own permits, and a caller that holds none may take one body
 
 ## Measured
 
-`scripts/test_bed/measure_shares.py` pays 25 times a second through a gateway, first alone and then beside a caller that keeps 1,000 calls open on one route.
-This is **one run of a development build on a very busy machine**: four validators and the gateway shared 3 cores, at a load average of over 100 on 32. Each figure is of 200 payments.
-The usual p99 varied fivefold, so the run shows that no payment failed, but cannot confirm the aim of twice the usual p99. The second row misses it. The earlier release was not measured.
+`scripts/test_bed/measure_shares.py` pays through a gateway, first alone and then beside a caller that keeps 1,000 calls open on one route. It takes the routes from the OpenAPI documents of the validator, the mirror and the gateway.
+These are **single runs of a development build on a very busy machine**: all processes shared 4 cores, at a load average of 100 to 220 on 32. Each p99 is of 60 payments, and the usual one was 1.55 s. So they cannot confirm the aim of twice the usual p99.
 
-| Flooded route | p99 alone, ms | p99 beside it, ms | That server's peak memory, MiB |
-| --- | --- | --- | --- |
-| Gateway: a balance at a future height | 280 | 383 | 83 |
-| Gateway: waiting dry runs of 1 MiB | 406 | 969 | 526 |
-| Gateway: a balance | 533 | 744 | 202 |
-| Gateway: the list of accounts | 971 | 1,240 | 188 |
-| Gateway: the feed | 1,250 | 1,711 | 243 |
-| Gateway: a statement | 1,415 | 1,012 | 172 |
-| Validator: a key lane | 565 | 729 | 1,882 |
-| Validator: a feed's proof | 515 | 708 | 1,883 |
-| Validator: a statement as CSV | 623 | 782 | 1,883 |
-| Validator: all accounts | 763 | 688 | 1,882 |
-| Validator: a balance's proof | 809 | 603 | 1,882 |
+| Flooded route of the gateway | p99, ms | Growth of its memory, MiB |
+| --- | --- | --- |
+| Waiting dry runs of 1 MiB, with the permit after the body | 2,034 | 352, and 1,733 connections were closed |
+| The same, with the permit before the body | 1,560 | 131, and none was closed |
+| Each other read | 1,551 to 1,978 | At most 196 |
+| Accounts and grants | 1,640 to 2,366 | At most 189 |
+| Files of 1,024 rows | **3,508 to 4,226** | At most 159 |
+| Calls of 1,024 transfers | **Some payments failed** | At most 171 |
 
-The validator, which also proves, had 1,882 MiB without a flood. The gateway had 48 MiB before the first.
+The last two overload the ledger itself, and the other token's payments wait behind the same member's backlog. Floods of the validator and the mirror gave 1,521 to 2,066 ms, but in 13 of those 33 the starved flood got no response, which the script now counts as a miss.

@@ -222,6 +222,9 @@ def start_servers(options: argparse.Namespace, ledger: Ledger) -> tuple[Server, 
 def measure_routes(options: argparse.Namespace, cleanup: contextlib.ExitStack) -> int:
     """Returns the number of misses."""
     ledger = Ledger(options, cleanup, ["access.trust_loopback=false"])
+    # The flooded validator only votes, because the memory of proofs would hide that of calls.
+    config = Path("net/validator-0/node.toml")
+    config.write_text(re.sub(r"(?m)^(prover|aggregator) = \d+", r"\1 = 0", config.read_text()))
     ledger.start_validators()
     read_result(ledger.start_load(options.load_seconds))
     saved = ledger.run_command("transfer --cluster net --from 0 --to 1 --amount 2 --key saved")
@@ -244,9 +247,6 @@ def measure_routes(options: argparse.Namespace, cleanup: contextlib.ExitStack) -
                 floods.setdefault((server.name == "gateway", call), []).append(server)
 
     usual_runs = [asyncio.run(measure_p99_ms(options, payer)) for _ in range(3)]
-    # A validator's usual memory includes that of aggregation.
-    bundle = f"export-proof --url {ledger.urls[0]} --output bundle --timeout 600"
-    ledger.run_command(f"{bundle} --min-height {saved['height']}")
     usual_ms, miss_count = statistics.median(usual_runs), 0
     usual_mib = {server.name: read_peak_mib(server.pid) for server in servers}
     print_result(usual_p99_ms=usual_runs, usual_peak_mib=usual_mib)

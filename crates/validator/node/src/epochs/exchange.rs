@@ -380,23 +380,33 @@ mod tests {
         assert!(encode_offer(&[seal]) != OFFER_PREFIX, "the seal is not offered");
     }
 
+    /// Returns the epoch once a validator has verified a valid offer among false ones, each from its own address.
+    async fn verify_offers(earlier_count: usize, later_count: usize) -> Epoch {
+        let (ledger, ..) = start_ledger([Behaviour::Honest; 4]).await;
+        let mut offers = vec![[OFFER_PREFIX, b"junk"].concat(); earlier_count + later_count];
+        offers.insert(earlier_count, encode_offer(&[ledger.retire_keys([0, 1])]));
+        let epochs = EpochHistory::new(ledger.genesis.clone()).unwrap();
+        let directory = tempfile::tempdir().unwrap();
+        let (storage, _) =
+            Storage::open(directory.path(), epochs.genesis_root(), Options::default()).unwrap();
+        let membership = Membership::new(epochs, Default::default());
+        for (offer, host) in offers.iter().zip(0..) {
+            membership.answer_query(&storage, [192, 0, 2, host].into(), offer);
+        }
+        offers.iter().for_each(|_| membership.append_offered_seals());
+        membership.epochs.get_latest().epoch()
+    }
+
     #[tokio::test]
     async fn false_offer_does_not_displace_a_valid_seal() {
-        let (ledger, ..) = start_ledger([Behaviour::Honest; 4]).await;
-        let valid_offer = encode_offer(&[ledger.retire_keys([0, 1])]);
-        let false_offer = [OFFER_PREFIX, b"junk"].concat();
-        for offers in [&[&valid_offer][..], &[&valid_offer, &false_offer]] {
-            let epochs = EpochHistory::new(ledger.genesis.clone()).unwrap();
-            let directory = tempfile::tempdir().unwrap();
-            let (storage, _) =
-                Storage::open(directory.path(), epochs.genesis_root(), Options::default()).unwrap();
-            let membership = Membership::new(epochs, Default::default());
-            for (offer, host) in offers.iter().zip(0..) {
-                membership.answer_query(&storage, [192, 0, 2, host].into(), offer);
-            }
-            offers.iter().for_each(|_| membership.append_offered_seals());
-            let epoch = membership.epochs.get_latest().epoch();
-            assert_eq!(epoch, Epoch(1), "the epoch after {} offers", offers.len());
+        for (earlier_count, later_count) in [(0, 0), (0, 1), (10, 100)] {
+            assert_eq!(verify_offers(earlier_count, later_count).await, Epoch(1));
         }
+    }
+
+    #[tokio::test]
+    #[ignore = "known failure: offers from 64 address prefixes fill the queue"]
+    async fn false_offers_of_many_prefixes_do_not_displace_a_valid_seal() {
+        assert_eq!(verify_offers(100, 0).await, Epoch(1));
     }
 }

@@ -94,3 +94,15 @@ fn caller_that_fills_its_share_of_a_mirror_is_refused_on_every_route_and_another
         }
     }
 }
+
+#[test]
+#[ignore = "known failure: a member's token reads every account"]
+fn members_token_reads_no_account_of_another_member() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let devnet = workspace.start_devnet("--accounts 8 --set access.trust_loopback=false");
+    let profile = write_profile(&workspace, &devnet, 1);
+    let token = workspace.expect_json(0, &format!("access token {profile} --validator 0"));
+    let http = reqwest::blocking::Client::builder().no_proxy().tls_certs_only([]).build().unwrap();
+    let read = http.get(format!("{}/v1/accounts/2", devnet.get_field(0, "api_url")));
+    assert_eq!(read.bearer_auth(token["token"].as_str().unwrap()).send().unwrap().status(), 401);
+}

@@ -142,6 +142,15 @@ fn salt_needs_rules_2_and_room_for_its_rows() {
 }
 
 #[test]
+#[ignore = "known failure: no rule requires the salt, so a leader can omit it"]
+fn batch_without_its_salt_is_refused() {
+    let mut chain = TestChain::with_rules(1, Digest::default()).unwrap();
+    chain.seal_change(chain.approve_change(Authority::Quorum, vec![ACTIVATION], 0..3));
+    let batch = Batch::new(vec![sign_request(&chain.epochs, false)]);
+    assert!(batch.check_form(&chain.epochs.get_latest().members).is_err());
+}
+
+#[test]
 fn row_guard_needs_a_salt_under_rules_2_and_is_then_in_both_lanes() {
     let mut chain = TestChain::with_rules(1, Digest::default()).unwrap();
     let mut signed = sign_request(&chain.epochs, false);
