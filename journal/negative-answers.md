@@ -22,7 +22,7 @@
 | 403 | `describe_refusal`, there | `from_saved_refusal` |
 | 409 `deadline_passed` | `describe_missed_deadline`, there | `from_missed_deadline` |
 | 503 `request_expired` | `convert_status` | `Resolution::Expired`, with `from_expiry`, `from_conflict` or `from_unsent_call` |
-| 422 of a file or a grant, about ledger state | `KeyAccess::confirm_refusal` in `gateway/src/keys.rs` | The proof of a look-up that follows the failed check |
+| 422 of a file or a grant, about ledger state | `KeyAccess::confirm_refusal` in `gateway/src/keys.rs` | The proof of a look-up that follows the failed check. While 0.1.0 may still pay the key, there is none, and the 422 makes no claim about the key |
 | `expired` and `deadline_passed` of `transfer`, `grant` and `open-account` | `CallEnd` | The proof in those variants |
 | `expired` and `deadline_passed` of `submit` | `RunEnd` | The proof in those variants |
 | `refused` rows of `submit` | `exclude_earlier_attempts` in `runs/src/run.rs` | A saved request or placeholder with all guards, which is no `UnpaidProof` value. A name that the command has just generated needs none |

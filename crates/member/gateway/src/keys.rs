@@ -134,7 +134,8 @@ impl<'a> KeyAccess<'a> {
     }
 
     /// Follows a check of the ledger that has refused `call` with `problem`. An attempt on another gateway may have
-    /// caused what that check read, so this fails with `problem` only on a proof that the key is unpaid.
+    /// caused what that check read, so this returns the status of a key that may be used. Otherwise it fails with
+    /// `problem`, and adds the proof that the key is unpaid.
     pub async fn confirm_refusal(
         &self,
         call: &Call,
@@ -145,6 +146,8 @@ impl<'a> KeyAccess<'a> {
             | KeyStatus::Resolved(Resolution::Expired(proof) | Resolution::Refused(_, proof)) => {
                 proof
             }
+            // Without a proof, `problem` says only that this call has sent nothing.
+            KeyStatus::Resolved(Resolution::Unsent(_)) => return Err(problem),
             status => return Ok(status),
         };
         if problem.code == ErrorCode::InvalidRequest {
