@@ -320,9 +320,9 @@ pub fn convert_status(
         }
         KeyStatus::Resolved(Resolution::Unsent(reason)) => match reason {
             UnsentReason::Backslash => Problem::new(ErrorCode::Malformed, reason),
-            UnsentReason::DiscardedRejection | UnsentReason::DiscardedGrant => {
-                Problem::new(ErrorCode::RequestConflict, reason)
-            }
+            UnsentReason::DiscardedRejection
+            | UnsentReason::DiscardedGrant
+            | UnsentReason::UnrepeatedEnd => Problem::new(ErrorCode::RequestConflict, reason),
             UnsentReason::Release1MayPay => Problem::new(ErrorCode::HistoryPruned, reason),
             UnsentReason::TooManyRefusals | UnsentReason::DailyLimit { .. } => {
                 Problem::new(ErrorCode::Overloaded, reason).with_retry_after(RETRY_AFTER_MS)

@@ -6,7 +6,9 @@
 
 use std::time::Duration;
 
-use silverbrook_types::{Denial, GrantId, Height, Operation, Outcome, Timeline};
+use silverbrook_api::{GrantCursor, GrantRole};
+use silverbrook_client::ClientError;
+use silverbrook_types::{Denial, GrantId, GrantKey, Height, Operation, Outcome, Timeline};
 
 use crate::{CallRecord, Result, State, Submission, UnsentReason};
 
@@ -79,28 +81,46 @@ impl State {
         outcomes: Vec<Outcome>,
         height: Height,
     ) -> RepeatCheck {
-        let (operations, refusal) =
-            (submission.operations(), RepeatCheck::Refused(UnsentReason::DiscardedGrant));
+        let (owner, operations) = (self.signer.member(), submission.operations());
         for (offset, (operation, outcome)) in operations.iter().zip(outcomes).enumerate() {
-            let (Some(terms), Outcome::Granted(id)) = (operation.get_grant_terms(), outcome) else {
+            let (&Operation::CreateGrant { terms, .. }, Outcome::Granted(id)) =
+                (operation, outcome)
+            else {
                 continue;
             };
-            let new_id =
-                GrantId::compute_for_call(self.signer.member(), submission.key, terms, offset);
-            // The end of an id with these parties applies to their later mandate, but never to a lock.
-            let keeps_ends = matches!(operation, Operation::RenewGrant { .. })
-                || new_id.with_terms(terms) == id
-                || !terms.is_locked && id.with_terms(terms) == id;
             if self.client.epochs().get_latest().members.is_ended_by_kept_seal(id) {
-                return refusal;
-            } else if !keeps_ends {
-                match self.client.get_grant(id, height, READ_TIMEOUT).await {
-                    Ok(Some(_)) => {}
-                    Ok(None) => return refusal,
-                    Err(_) => return RepeatCheck::Undecided,
+                return RepeatCheck::Refused(UnsentReason::DiscardedGrant);
+            }
+            let Ok(live_id) =
+                self.find_live_id(GrantKey { owner, account: terms.account }, height).await
+            else {
+                return RepeatCheck::Undecided;
+            };
+            let new_id =
+                GrantId::compute_for_call(owner, submission.key, terms, offset).with_terms(terms);
+            // The end of an id with these parties applies to their later mandate, but never to a lock.
+            let keeps_ends = !terms.is_locked && id.with_terms(terms) == id;
+            match live_id {
+                Some(live_id) if live_id == id => {}
+                // The call had created its grant, so the live one had ended before it.
+                Some(_) if new_id == id => {
+                    return RepeatCheck::Refused(UnsentReason::UnrepeatedEnd);
                 }
+                _ if new_id == id || keeps_ends => {}
+                _ => return RepeatCheck::Refused(UnsentReason::DiscardedGrant),
             }
         }
         RepeatCheck::Allowed
+    }
+
+    async fn find_live_id(
+        &self,
+        key: GrantKey,
+        height: Height,
+    ) -> std::result::Result<Option<GrantId>, ClientError> {
+        let (party, cursor) = ((key.owner, GrantRole::Owner), GrantCursor(key));
+        let page = self.client.list_grants(party, cursor, 1, height, READ_TIMEOUT).await?;
+        let grant = page.grants.first().map(|record| record.grant);
+        Ok(grant.filter(|grant| grant.account == key.account).map(|grant| grant.grant_id))
     }
 }

@@ -154,6 +154,11 @@ pub enum UnsentReason {
          would remove it, so nothing is sent. If you need that grant, create it under a new key"
     )]
     DiscardedGrant,
+    #[error(
+        "a restart has discarded this key's call, and its account now has a grant that it did not have then. A \
+         repeat would renew that grant, so nothing is sent. Repeat this key once that grant's end has been repeated"
+    )]
+    UnrepeatedEnd,
     /// A refusal follows, so [`Submitter::wait_for_resolution`](crate::Submitter::wait_for_resolution) never
     /// returns this.
     #[error("the call would exceed the token's daily limit of {limit}, of which {spent} is used")]

@@ -54,6 +54,23 @@ fn repeat_of_a_creation_that_renewed_gives_a_lock_only_under_its_earlier_id() {
 }
 
 #[test]
+fn repeat_of_a_second_lock_waits_for_the_repeated_end_of_the_first() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let (mut devnet, _) = start_with_backup(&workspace);
+    let [first, second] = ["first", "second"]
+        .map(|key| format_creation(1, &format!("--grantee 0 --lock --key {key}")));
+    let end = format_end(workspace.expect_json(0, &first)["grant_id"].as_str().unwrap());
+    workspace.expect_json(0, &end);
+    let second_id = workspace.expect_json(0, &second)["grant_id"].take();
+    restart_from_backup(&workspace, &mut devnet);
+
+    workspace.expect_json(0, &first);
+    workspace.expect_error(2, &second, "once that grant's end has been repeated");
+    workspace.expect_json(0, &end);
+    assert_eq!(workspace.expect_json(0, &second)["grant_id"], second_id);
+}
+
+#[test]
 fn repeat_of_a_creation_that_renewed_a_mandate_of_rules_version_2_is_refused() {
     let (_machine, workspace) = (lock_machine(), Workspace::new());
     let mut devnet = workspace.start_devnet("--accounts 8 --rules-version 2");
