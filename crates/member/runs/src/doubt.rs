@@ -247,7 +247,7 @@ impl DoubtBuilder<'_> {
             row_indexes.len(),
         )?;
         let advice = "delete them, and repeat the command. Pay any that is still unpaid after all other repeats, \
-                      in a file with a new --key";
+                      in a file without `source_run` and with a new --key";
         doubt.details.push(advice.to_owned());
         Ok(doubt)
     }

@@ -80,14 +80,6 @@ pub(crate) fn plan_run(
     if !missing.is_empty() {
         return Err(doubts.describe_missing_rows(&missing, &unpaid)?.into());
     }
-    // A file of rejected rows is a deliberate retry.
-    let discarded = index.list_discarded_rejections(run.id)?;
-    let repeated =
-        unpaid.iter().filter(|it| file.origin.is_none() && discarded.contains(&it.contents));
-    let row_indexes = repeated.flat_map(|payment| payment.rows.clone()).collect_vec();
-    if !row_indexes.is_empty() {
-        return Err(doubts.describe_discarded_rejections(&row_indexes)?.into());
-    }
 
     let identity = Identity::Run { name: run, is_new: intent.name.is_none() };
     let verdict = match unpaid.is_empty() {
@@ -127,6 +119,16 @@ pub(crate) fn plan_run(
     }
     plan.skip_matches(index, file, &unpaid, &matches)?;
     plan.assign_keys(file, run, &paid);
+    let discarded = index.list_discarded_rejections(run.id)?;
+    let repeated = file.payments.iter().zip(&plan.keys).filter(|&(payment, &key)| {
+        discarded.contains(&(Some(key), payment.contents))
+            && !plan.is_paid(payment)
+            && !plan.is_held(payment)
+    });
+    let row_indexes = repeated.flat_map(|(payment, _)| payment.rows.clone()).collect_vec();
+    if !row_indexes.is_empty() {
+        return Err(doubts.describe_discarded_rejections(&row_indexes)?.into());
+    }
     plan.match_rejections(file, rejected);
     Ok(Some(plan))
 }

@@ -16,7 +16,7 @@ use super::sync::Update;
 use super::{Index, Progress};
 use crate::error::Result;
 use crate::name::RunId;
-use crate::plan::compute_group_contents;
+use crate::plan::{SavedGroup, compute_group_contents};
 use crate::record::{SavedTransfer, compute_position};
 use crate::{Ledger, LedgerTime, RunError, RunSummary, SavedCall};
 
@@ -151,28 +151,35 @@ impl Index {
         })
     }
 
-    /// Keeps the contents of each payment that a run left rejected above `height`. The member may have paid it
-    /// in another way, whose repeat this index has yet to see.
+    /// Keeps the key and the contents of each payment that stayed rejected in a run with a row above `height`.
+    /// The member may have paid it in another way, whose repeat this index has yet to see. Its rejection may be
+    /// lower, because a rerun does not send what would be rejected again.
     fn keep_rejections_above(&self, height: Height) -> Result<()> {
         for run in self.list_values::<StoredRun>("SELECT value FROM runs", [])? {
             let id = run.summary.name.id;
             let rows = self.list_rows(id, Height(0))?;
+            if rows.last().is_none_or(|row| row.time.height <= height) {
+                continue;
+            }
             let groups = rows.split_inclusive(|saved| !saved.transfer.linked);
-            let (paid, rejected): (Vec<_>, Vec<_>) = (groups
-                .filter(|it| it[0].time.height > height))
-            .partition(|group| group[0].outcome.is_payment());
-            let paid: HashSet<_> = paid.into_iter().map(compute_group_contents).collect();
-            let rejected = rejected.into_iter().map(compute_group_contents);
-            for contents in rejected.filter(|contents| !paid.contains(contents)) {
+            let (paid, rejected): (Vec<_>, Vec<_>) =
+                groups.partition(|group| group[0].outcome.is_payment());
+            let identify_group = |group: SavedGroup| (group[0].key, compute_group_contents(group));
+            let paid: HashSet<_> = paid.into_iter().map(identify_group).collect();
+            for payment in rejected.into_iter().map(identify_group).filter(|it| !paid.contains(it))
+            {
                 let statement = "INSERT OR IGNORE INTO discarded_rejections VALUES (?, ?)";
-                self.execute_statement(statement, (id.0, encode_value(&contents)))?;
+                self.execute_statement(statement, (id.0, encode_value(&payment)))?;
             }
         }
         Ok(())
     }
 
     /// See [`Self::keep_rejections_above`].
-    pub(crate) fn list_discarded_rejections(&self, run: RunId) -> Result<HashSet<KeyDigest>> {
+    pub(crate) fn list_discarded_rejections(
+        &self,
+        run: RunId,
+    ) -> Result<HashSet<(Option<KeyDigest>, KeyDigest)>> {
         let query = "SELECT value FROM discarded_rejections WHERE run = ?";
         Ok(self.list_values(query, [run.0])?.into_iter().collect())
     }

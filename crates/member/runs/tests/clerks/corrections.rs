@@ -147,6 +147,41 @@ async fn rejected_rows_of_an_earlier_release_are_paid_on_a_ledger_that_was_once_
 }
 
 #[tokio::test(start_paused = true)]
+async fn repeat_after_a_restart_refuses_only_the_rejected_one_of_two_equal_rows() {
+    let (host, command) = (Host::new(), "a --allow-partial");
+    let (height, amount) = (host.ledger.get_height(), host.ledger.get_balance(0));
+    let format_rows = |ids: &[&str]| {
+        format_file(
+            &ids.iter().map(|id| format!("0,3,{amount},Fee,{id}")).collect::<Vec<_>>().join("\n"),
+        )
+    };
+    let text = format_rows(&["inv_1", "inv_2"]);
+    host.submit_file(command, &text).await.unwrap();
+    host.ledger.restart_at(height);
+    let refusal = host.submit_file(command, &text).await.unwrap_err();
+    assert!(
+        refusal.contains("1 of 2 rows were rejected") && refusal.contains("line 3"),
+        "{refusal}"
+    );
+    host.submit_file(command, &format_rows(&["inv_1"])).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn repeat_of_a_discarded_rerun_refuses_a_row_whose_rejection_is_kept() {
+    let (host, command) = (Host::new(), "a --allow-partial");
+    let text = format_file("0,4,1,Fee\n0,99,5,INV-1\n0,98,6,INV-2");
+    let (_, rejected) = host.submit_file(command, &text).await.unwrap();
+    let height = host.ledger.get_height();
+    let correct_row = |text: &str| text.replace("0,99,5", "0,3,5");
+    assert_eq!(host.submit_file(command, &correct_row(&text)).await.unwrap().0, 1);
+    host.ledger.restart_at(height);
+    for text in [&text, &rejected] {
+        let refusal = host.submit_file(command, &correct_row(text)).await.unwrap_err();
+        assert!(refusal.contains("(amount 6)") && !refusal.contains("(amount 5)"), "{refusal}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn rejected_rows_from_before_a_restart_are_not_paid_after_their_correction() {
     for is_rejected_again in [false, true] {
         let (host, command) = (Host::new(), "a --allow-partial");
