@@ -107,25 +107,8 @@ fn mirror_replaces_a_truncated_copy_of_an_archive() {
     assert_eq!(list_files(&workspace, "mirror/archives", "damaged").len(), 1);
 }
 
-#[test]
-fn backup_and_export_stop_at_a_volume_that_is_no_longer_mounted() {
-    let (_machine, workspace) = (lock_machine(), Workspace::new());
-    let _devnet = workspace.start_devnet("--accounts 8");
-    save_transfers(&workspace, 1);
-    let commands = [
-        format!("backup create {CONFIG} --output volume/data"),
-        format!("history export {CONFIG} --output volume/archives/"),
-    ];
-    commands.iter().for_each(|command| _ = workspace.expect_json(0, command));
-    fs::rename(workspace.get_path("volume"), workspace.get_path("unmounted")).unwrap();
-    for command in commands {
-        workspace.expect_error(1, &command, "mount its volume");
-        workspace.expect_json(0, &format!("{command} --new"));
-    }
-}
-
-#[test]
-fn wiped_validator_still_stops_at_a_volume_that_is_no_longer_mounted() {
+/// Copies validator 0 to a volume, unmounts that, and runs `change_validator` before the next copies.
+fn check_unmounted_volume(change_validator: impl FnOnce(&Workspace, &mut Devnet)) {
     let (_machine, workspace) = (lock_machine(), Workspace::new());
     let mut devnet = workspace.start_devnet("--accounts 8");
     save_transfers(&workspace, 1);
@@ -135,13 +118,25 @@ fn wiped_validator_still_stops_at_a_volume_that_is_no_longer_mounted() {
     ];
     commands.iter().for_each(|command| _ = workspace.expect_json(0, command));
     fs::rename(workspace.get_path("volume"), workspace.get_path("unmounted")).unwrap();
-    devnet.kill_validators(&[0]);
-    fs::remove_dir_all(devnet.get_field(0, "data_dir")).unwrap();
-    devnet.restart_validator(&workspace, 0);
-    save_transfers(&workspace, 1);
-    super::wait_until_ready(&workspace);
+    change_validator(&workspace, &mut devnet);
     for command in commands {
         workspace.expect_error(1, &command, "mount its volume");
         workspace.expect_json(0, &format!("{command} --new"));
     }
+}
+
+#[test]
+fn backup_and_export_stop_at_a_volume_that_is_no_longer_mounted() {
+    check_unmounted_volume(|_, _| {});
+}
+
+#[test]
+fn wiped_validator_still_stops_at_a_volume_that_is_no_longer_mounted() {
+    check_unmounted_volume(|workspace, devnet| {
+        devnet.kill_validators(&[0]);
+        fs::remove_dir_all(devnet.get_field(0, "data_dir")).unwrap();
+        devnet.restart_validator(workspace, 0);
+        save_transfers(workspace, 1);
+        super::wait_until_ready(workspace);
+    });
 }
