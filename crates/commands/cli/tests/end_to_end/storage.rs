@@ -14,7 +14,9 @@ use rustix::process::Signal;
 use serde_json::json;
 
 pub use self::disasters::{damage_batch, run_with_file_limit, save_transfers};
-pub use self::repeated_restarts::{install_restart_with_options, wait_until_ready};
+pub use self::repeated_restarts::{
+    install_restart_with_options, propose_and_install_restart, wait_until_ready,
+};
 use crate::harness::{Workspace, lock_machine, wait_until};
 
 const TRANSFER: &str = "transfer --cluster net --from 0 --to 1 --amount 5 --timeout 300";

@@ -13,7 +13,7 @@ use crate::epochs::{CLUSTER, submit_transfer};
 use crate::gateway::tokens::add_token;
 use crate::gateway::{RESTART, start_gateway};
 use crate::harness::{Workspace, find_free_ports, lock_machine, wait_until};
-use crate::storage::{install_restart_with_options, save_transfers};
+use crate::storage::{install_restart_with_options, propose_and_install_restart, save_transfers};
 
 const CONFIG: &str = "--config net/validator-0/node.toml";
 
@@ -239,7 +239,8 @@ fn discard_heights_of_release_1(workspace: &Workspace) {
     let port = find_free_ports(8).unwrap();
     let generate = "devnet --dir net --accounts-file accounts.csv --generate-only --base-port";
     assert_eq!(workspace.run_command(&format!("{generate} {port}")).code, 0);
-    install_restart_with_options(workspace, " --discard-through 100");
+    // On circuit 1 the opener pays for the retired numbers with its quota of 10.
+    propose_and_install_restart(workspace, " --retire-accounts 5", " --discard-through 100");
 }
 
 #[test]

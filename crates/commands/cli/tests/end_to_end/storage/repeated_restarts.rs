@@ -23,9 +23,14 @@ fn save_and_export(workspace: &Workspace, height: u64, file_name: &str) {
 
 /// All members approve and install the restart that validator 0 proposes, with `options` in both steps.
 pub fn install_restart_with_options(workspace: &Workspace, options: &str) {
-    let mut proposal = "change propose --restart-from net/validator-0/node.toml --validators 0-3 \
-        --output restart.json"
-        .to_owned();
+    propose_and_install_restart(workspace, "", options);
+}
+
+pub fn propose_and_install_restart(workspace: &Workspace, proposal_options: &str, options: &str) {
+    let mut proposal = format!(
+        "change propose --restart-from net/validator-0/node.toml --validators 0-3 \
+         --output restart.json{proposal_options}"
+    );
     for index in 0..4 {
         for entry in workspace.get_path(&format!("net/validator-{index}")).read_dir().unwrap() {
             let name = entry.unwrap().file_name().into_string().unwrap();
