@@ -46,6 +46,7 @@ They call the commands' functions, and start no process.
 `end_to_end/storage/random_faults.rs` does the same with the binary. A preloaded library runs a ledger of four in the past, so that validator 0 can prune, and then fails, or kills the process at,
 one chosen `open`, `read`, `pread`, `pwrite`, `fsync`, `fdatasync`, `rename`, `unlink`, `mkdir`, `statx` or `opendir`. Other seeds damage one or two files, and run `create`, `export` and `prune` in a random order.
 Each seed whose backup verifies ends with a restart of the ledger from that backup alone, which must pay and serve the member's whole feed. Before the seeds come the faults that testers had seen only by injection.
+CI runs 10 seeds. One run of 120 found nothing. On 0.5.0, the first case fails: `create`, `verify` and `restore` all exit with 0 without a deleted segment of the own log.
 
 ## Older limits
 
@@ -67,7 +68,7 @@ The only time that is independent of the wall clocks is a process's monotonic ti
 | Option | Result |
 | --- | --- |
 | Require that the validator has run for the minimum age since it stored a height | Rejected by reasoning. Each wiped, restored or upgraded validator would prune nothing for 65 days, on a disk that is sized without them |
-| Record the steps that a running node sees | Chosen. It costs nothing without a step, and a clock that starts behind the history and is then corrected delays no prune |
+| Record the steps that a running node sees | Chosen. It costs nothing without a step, and a clock that starts behind the history and is then corrected delays no prune. One that is slow, but later than a restored backup, delays pruning by its correction, at most by the minimum age |
 | Also count the time between the newest batch and a start as a step | Built in "Try a challenge of the archivists, and downtime as a step of the clock", and reverted |
 
 The last option passes the marked test, but it cannot tell a wrong clock from a stop, a quiet ledger or a restore, so it fails both other tests of `tests/clock_steps.rs`.
