@@ -24,6 +24,7 @@ A watcher names all its missing reports at the last poll before the first is due
 **Cost.** A slow leader that stays drains the backlog more slowly than a faster successor would. On that seed, whose leader loses 44% of its 2 vCPUs, the p99 went from 14.5 to 17.0 s, including the outage of 8 s.
 
 **What remains.** A leader whose inbox is over half a second late can go a second without a batch, and is still replaced. That happened on one of four simulated seeds in which the successor was given that steal, before and after the fix.
+On another it resigned at once, for a cause that was not traced. Marked test: `power_loss_of_all_validators_does_not_replace_a_starved_successor`.
 
 **Tests.** `power_loss_of_all_validators_replaces_only_the_leader_that_restarted`, with its seeds unchanged, and the unit tests `r4_leader_pulls_no_report_that_it_has_and_queues_it_again_only_when_none_of_it_is_queued`,
 `r4_report_gets_four_times_the_share_of_a_member` and `r4_watcher_names_the_reports_of_a_whole_wait_in_one_notice`.

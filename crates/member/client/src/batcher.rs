@@ -49,8 +49,8 @@ pub struct BatcherConfig {
 ///
 /// Once a restart of the ledger has discarded a height that its client had verified, every call fails with
 /// [`ClientError::DiscardedHeight`]. Check the earlier results against the feed, with a new [`Client`].
-/// A request that was signed before the client could learn of the restart may still be saved. So after a pause
-/// of 5 s, the batcher first asks the validators for their epochs, for at most 0.5 s.
+/// A request that was signed before the client could learn of the restart may still be saved. So at first and after
+/// a pause of 5 s, the batcher asks the validators for their epochs, for at most 0.5 s.
 #[derive(Clone)]
 pub struct Batcher {
     signer: Arc<RequestSigner>,
@@ -228,7 +228,7 @@ async fn send_requests(
     };
     let mut scans = interval(QUEUE_SCAN_INTERVAL);
     scans.set_missed_tick_behavior(MissedTickBehavior::Delay);
-    let mut last_sent_at = Instant::now();
+    let mut last_sent_at = None::<Instant>;
     loop {
         let wait_for_turn = async {
             window.wait_for_capacity().await;
@@ -251,10 +251,11 @@ async fn send_requests(
         let in_flight_count = MAX_REQUESTS_IN_FLIGHT - request_permits.available_permits();
         let Some(mut entries) = groups.receive_group(in_flight_count).await else { return };
         // An idle client has had no response that would show it a restart.
-        if last_sent_at.elapsed() >= IDLE_TIMEOUT && client.get_highest_header().is_some() {
+        let is_idle = last_sent_at.is_none_or(|time| time.elapsed() >= IDLE_TIMEOUT);
+        if is_idle && client.get_highest_header().is_some() {
             _ = timeout(EPOCH_REFRESH_TIMEOUT, client.refresh_epochs()).await;
         }
-        last_sent_at = Instant::now();
+        last_sent_at = Some(Instant::now());
         let now_ms = get_unix_time_ms();
         let is_overdue = create_overdue_check(now_ms);
         let overdue = entries.extract_if(.., |entry| is_overdue(entry));

@@ -57,3 +57,14 @@ fn r3_leader_that_withholds_every_batch_until_it_is_pulled_gains_only_the_time_o
         assert!(tracker.measure_unseen_ms(35 * index, heights) < 100);
     }
 }
+
+#[test]
+fn f4_validator_whose_lag_stands_serves_no_reads_while_heights_arrive() {
+    let mut tracker = LagTracker::default();
+    tracker.record_lag(create_time(1000), 200);
+    for (now_ms, is_fetching, expected) in
+        [(30_999, false, true), (31_000, false, false), (100_000, true, true)]
+    {
+        assert_eq!(tracker.is_catching_up(now_ms, true, is_fetching), expected, "at {now_ms} ms");
+    }
+}

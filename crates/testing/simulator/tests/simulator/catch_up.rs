@@ -101,24 +101,39 @@ fn starved_validators_that_catch_up_do_not_help_a_faulty_third_to_replace_the_le
 }
 
 /// The validators are down for 8 s, so the next leader drains a backlog of small requests.
-#[test]
-fn power_loss_of_all_validators_replaces_only_the_leader_that_restarted() {
+fn create_power_loss(seed: u64, duration: u16) -> Scenario {
     let options = CaseOptions {
         steal: Some(100),
         library_clients: true,
         requests: 5000,
         large_machines: Some(12),
         onset: 4,
-        duration: 22,
+        duration,
         ..CaseOptions::new(64)
     };
+    let mut scenario = Case::Steady.create_scenario(&options, seed);
+    let machines = 0..scenario.count_machines();
+    let losses = machines.clone().map(|machine| (4000, Fault::PowerLoss(machine)));
+    let restarts = machines.map(|machine| (12_000, Fault::Restart(machine)));
+    scenario.faults = losses.chain(restarts).collect();
+    scenario
+}
+
+#[test]
+fn power_loss_of_all_validators_replaces_only_the_leader_that_restarted() {
+    check_seeds(10, |seed| create_power_loss(seed, 22), |_, report| report.term <= 1);
+}
+
+#[test]
+#[ignore = "known failure: a successor with 44% steal on 2 vCPUs is replaced on seed 2, and resigns on seed 1"]
+fn power_loss_of_all_validators_does_not_replace_a_starved_successor() {
     let create_scenario = |seed| {
-        let mut scenario = Case::Steady.create_scenario(&options, seed);
-        let machines = 0..scenario.count_machines();
-        let losses = machines.clone().map(|machine| (4000, Fault::PowerLoss(machine)));
-        let restarts = machines.map(|machine| (12_000, Fault::Restart(machine)));
-        scenario.faults = losses.chain(restarts).collect();
+        let mut scenario = create_power_loss(seed, 16);
+        let successor = scenario.list_leaders()[1];
+        scenario.small_machines.retain(|&machine| machine != successor);
+        scenario.small_machines.push(successor);
+        (scenario.steal_percents[successor], scenario.workload.idle_ms) = (44, 0..3500);
         scenario
     };
-    check_seeds(10, create_scenario, |_, report| report.term <= 1);
+    check_seeds(4, create_scenario, |_, report| report.term <= 1);
 }
