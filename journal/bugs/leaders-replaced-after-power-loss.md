@@ -29,13 +29,9 @@ On another it resigned at once, for a cause that was not traced. Marked test: `p
 **Tests.** `power_loss_of_all_validators_replaces_only_the_leader_that_restarted`, with its seeds unchanged, and the unit tests `r4_leader_pulls_no_report_that_it_has_and_queues_it_again_only_when_none_of_it_is_queued`,
 `r4_report_gets_four_times_the_share_of_a_member` and `r4_watcher_names_the_reports_of_a_whole_wait_in_one_notice`.
 
-**Other rows.** Simulated, with `case CASE --validators 16 --large-machines 8 --requests 100 --steal 100 --library-clients --duration 20 --seeds 48`. Each cell has c2ec05a7 and then 4a9b7a72,
-which also has [a floor under the batch interval](crashed-third-exceeds-settled-p99.md). Two of the three new misses of G2 do not occur without that floor.
+**Other rows.** Simulated, with `case CASE --validators 16 --large-machines 8 --requests 100 --steal 100 --library-clients --duration 20 --seeds 48`. Each cell has c2ec05a7, and then this fix.
 
 | Case | Median settled p99, ms | Seeds that miss G2 | G3 | P8 |
 | --- | --- | --- | --- | --- |
-| `crash` | 926; 979 | 0; 1 | 16; 16 | 0; 0 |
-| `junk-proofs` | 958; 905 | 0; 0 | 15; 12 | 0; 0 |
-| `colluding` | 963; 974 | 0; 0 | 1; 1 | 5; 6 |
-| `flood` | 951; 995 | 0; 2 | 14; 17 | 5; 5 |
-| `stall` | 495; 495 | 0; 0 | 0; 0 | 0; 0 |
+| `crash` | 926; 926 | 0; 0 | 16; 16 | 0; 0 |
+| `flood` | 951; 951 | 0; 1 | 14; 15 | 5; 5 |

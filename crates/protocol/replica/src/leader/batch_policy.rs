@@ -77,8 +77,6 @@ pub struct PolicyInput {
     pub waiting_count: usize,
     /// The usual time for which a QC waits for its slowest voter.
     pub quorum_lag_ms: u64,
-    /// The same over a longer period.
-    pub lasting_lag_ms: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -374,17 +372,10 @@ impl BatchPolicy {
             return input.settings.small_batch_interval_ms;
         }
         // Rarer batches help a slow voter. If all votes are late, bytes are the limit, and they do not.
-        let max_interval_ms = batch_interval_ms * self.tuning.max_interval_percent / 100;
-        let lag_limit_ms =
-            (input.quorum_lag_ms * self.tuning.quorum_lag_percent / 100).min(max_interval_ms);
-        // A slow voter that has just caught up would fall behind again at the short interval.
-        let lag_floor_ms = match input.lasting_lag_ms >= self.tuning.min_lasting_lag_ms {
-            true => input.lasting_lag_ms * self.tuning.lasting_lag_percent / 100,
-            false => 0,
-        };
+        let lag_limit_ms = (input.quorum_lag_ms * self.tuning.quorum_lag_percent / 100)
+            .min(batch_interval_ms * self.tuning.max_interval_percent / 100);
         (self.get_vote_delay_ms(input.settings) * self.tuning.vote_delay_percent / 100)
             .min(self.get_usual_limit_ms(input.settings).max(lag_limit_ms))
-            .max(lag_floor_ms.min(max_interval_ms))
             .max(batch_interval_ms * self.tuning.preferred_interval_percent / 100)
             .max(full_batch_interval_ms)
     }

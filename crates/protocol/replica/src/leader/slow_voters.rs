@@ -22,8 +22,6 @@ pub struct SlowVoters {
     delays_ms: BTreeMap<ValidatorIndex, u64>,
     voters: SignerSet,
     quorum_lag_ms: u64,
-    /// 16 times a slower average of the same samples.
-    lasting_lag_ms: u64,
 }
 
 impl SlowVoters {
@@ -37,7 +35,6 @@ impl SlowVoters {
             delays_ms: BTreeMap::new(),
             voters: SignerSet::default(),
             quorum_lag_ms: 0,
-            lasting_lag_ms: 0,
         }
     }
 
@@ -53,11 +50,6 @@ impl SlowVoters {
     /// The moving average of the time by which a QC's last vote followed its median one.
     pub fn quorum_lag_ms(&self) -> u64 {
         self.quorum_lag_ms
-    }
-
-    /// The same over about 16 rounds, so that it outlasts a slow voter's timely moments.
-    pub fn get_lasting_lag_ms(&self) -> u64 {
-        self.lasting_lag_ms / 16
     }
 
     /// The round of the votes that were last recorded.
@@ -79,7 +71,6 @@ impl SlowVoters {
         let Some(&median_ms) = times_ms.get(times_ms.len() / 2) else { return };
         let sample_ms = times_ms.last().map_or(0, |last_ms| last_ms - median_ms);
         self.quorum_lag_ms = update_delay_average(self.quorum_lag_ms, sample_ms);
-        self.lasting_lag_ms = self.lasting_lag_ms * 15 / 16 + self.quorum_lag_ms;
         self.delays_ms.values_mut().for_each(|delay_ms| *delay_ms = *delay_ms * 15 / 16);
         for (voter, arrival_ms) in arrivals_ms {
             *self.delays_ms.entry(voter).or_default() += arrival_ms.saturating_sub(median_ms);

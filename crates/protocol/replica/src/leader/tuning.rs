@@ -25,10 +25,6 @@ pub struct PacingTuning {
     /// O5: that limit rises to this share of a QC's wait for its slowest voter, up to the second share of `I`.
     pub quorum_lag_percent: u64,
     pub max_interval_percent: u64,
-    /// O5: batches are at least this share of that wait's long-term average apart, up to the same limit.
-    /// The distance between sites explains an average under `min_lasting_lag_ms`, which has no effect.
-    pub lasting_lag_percent: u64,
-    pub min_lasting_lag_ms: u64,
     /// O5: this many batches may always lack a certificate.
     pub min_window: usize,
     /// O5: so may as many as got one in a period, which grows with their size from the first share of
@@ -84,8 +80,6 @@ impl Default for PacingTuning {
             delayed_interval_percent: 200,
             quorum_lag_percent: 150,
             max_interval_percent: 400,
-            lasting_lag_percent: 130,
-            min_lasting_lag_ms: 50,
             min_window: 8,
             min_window_percent: 25,
             max_window_percent: 160,

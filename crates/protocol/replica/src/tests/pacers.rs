@@ -16,7 +16,6 @@ fn create_input(waiting_count: usize) -> PolicyInput {
         tip_height: Height(1000),
         waiting_count,
         quorum_lag_ms: 0,
-        lasting_lag_ms: 0,
     }
 }
 
@@ -69,16 +68,6 @@ fn o5_slow_voter_makes_batches_rarer_and_larger_up_to_a_limit() {
         assert_eq!(policy.get_permit(now, input), Permit::After { delay_ms: expected.0 });
         let size = policy.choose_size(PolicyInput { waiting_count: 6000, ..input }, 1, capacity);
         assert_eq!(size.min_operation_count, expected.1);
-    }
-}
-
-#[test]
-fn o5_lasting_quorum_lag_keeps_batches_rare_while_votes_are_timely() {
-    for (lasting_lag_ms, delay_ms) in [(49, 60), (100, 130), (1000, 240)] {
-        let mut policy = BatchPolicy::new(&Config::default());
-        let (now, input) = (create_time(1000), PolicyInput { lasting_lag_ms, ..create_input(10) });
-        policy.record_cut(now, input);
-        assert_eq!(policy.get_permit(now, input), Permit::After { delay_ms });
     }
 }
 
