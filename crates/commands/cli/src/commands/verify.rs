@@ -14,7 +14,7 @@ use silverbrook_types::{
 };
 
 use super::inclusion::{CertifiedHeight, InclusionArguments};
-use crate::error::{InputError, ensure_input};
+use crate::error::InputError;
 use crate::files::{print_json, read_limited_file};
 
 #[derive(clap::Args)]
@@ -43,15 +43,7 @@ impl Arguments {
             Err(error) if error.is::<InputError>() => {}
             Err(error) => print_json(&json!({ "valid": false, "error": format!("{error:#}") }))?,
         }
-        let description = result?;
-        ensure_input!(
-            description["audited_height"].is_null() || description["operations_proved"] != false,
-            "the audit covers the state root of height {}, but the receipt's operations rest on the \
-             quorum's signatures; add --archive with that height to check them against the proof, or \
-             omit --url and --bundle to accept the quorum",
-            description["height"]
-        );
-        Ok(())
+        result.map(drop)
     }
 
     fn verify_claim(&self) -> anyhow::Result<Value> {
@@ -86,6 +78,12 @@ impl Arguments {
         description["audited_height"] = json!(included.audited_height);
         if description["kind"] == "receipt" {
             description["operations_proved"] = included.are_operations_proved.into();
+            if included.audited_height.is_some() && !included.are_operations_proved {
+                tracing::warn!(
+                    "the audit covers the state root of this height, but the receipt's transfers rest \
+                     on the quorum's signatures; --archive checks them against the proof"
+                );
+            }
         }
         Ok(description)
     }

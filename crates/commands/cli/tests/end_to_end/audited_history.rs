@@ -51,9 +51,7 @@ fn path_comes_from_a_synced_validator_a_file_or_archives_and_a_missing_one_fails
         format!("balance.proof {url}"),
         format!("--height {} --state-root {state_root} {url}", header["height"]),
     ] {
-        let is_unproved = arguments.contains(".receipt") && !arguments.contains("--archive");
-        let result = workspace
-            .expect_json(if is_unproved { 2 } else { 0 }, &format!("{verify} {arguments}"));
+        let result = workspace.expect_json(0, &format!("{verify} {arguments}"));
         assert!(result["audited_height"].as_u64() >= audited_height.as_u64(), "{arguments}");
     }
     assert!(workspace.expect_json(0, &format!("{verify} 0.receipt"))["audited_height"].is_null());
@@ -62,10 +60,8 @@ fn path_comes_from_a_synced_validator_a_file_or_archives_and_a_missing_one_fails
         (url.clone(), false),
         (format!("--archive archive {url}"), true),
     ] {
-        let result = workspace.expect_json(
-            if expected { 0 } else { 2 },
-            &format!("{verify} 0.receipt --bundle bundle {source}"),
-        );
+        let result =
+            workspace.expect_json(0, &format!("{verify} 0.receipt --bundle bundle {source}"));
         assert_eq!(result["operations_proved"], expected, "{source}");
     }
     for (arguments, message) in [
@@ -79,7 +75,7 @@ fn path_comes_from_a_synced_validator_a_file_or_archives_and_a_missing_one_fails
 }
 
 #[test]
-fn receipt_passes_an_audit_only_with_an_archive_which_needs_no_key() {
+fn archive_proves_the_operations_of_a_receipt_without_a_key() {
     let (_machine, workspace) = (lock_machine(), Workspace::new());
     let devnet = workspace.start_devnet("--accounts 8 --set access.trust_loopback=false");
     let height = save_transfer(&workspace, 0);
@@ -93,7 +89,6 @@ fn receipt_passes_an_audit_only_with_an_archive_which_needs_no_key() {
     workspace
         .expect_json(0, &format!("export-proof {source} --output bundle --min-height {height}"));
     let verify = format!("verify 0.receipt --genesis-root {} {source}", devnet.get_genesis_root());
-    workspace.expect_error(2, &verify, "add --archive");
     let result = workspace.expect_json(0, &format!("{verify} --archive archive"));
     assert_eq!(result["operations_proved"], true);
 }

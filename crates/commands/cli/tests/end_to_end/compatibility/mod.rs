@@ -87,14 +87,9 @@ impl Fixtures {
     /// Runs each command of a section of `expected.json`. A result may have gained keys.
     fn repeat_commands(&self, section: &str) {
         for (command, expected) in self.expected[section].as_object().unwrap() {
-            assert_contains(&self.workspace.expect_json(get_exit_code(command), command), expected);
+            assert_contains(&self.workspace.expect_json(0, command), expected);
         }
     }
-}
-
-/// A path does not prove a receipt's operations, so `verify` prints its result and fails.
-fn get_exit_code(command: &str) -> i32 {
-    if command.contains(".receipt") && command.contains("--path") { 2 } else { 0 }
 }
 
 /// The format versions from `first` on that have fixtures.

@@ -182,10 +182,12 @@ fn own_feed_is_read_from_and_to_a_pruned_time_of_release_1() {
 #[test]
 fn new_host_pays_a_file_after_the_heights_of_release_1_are_pruned() {
     let (_machine, Fixtures { workspace, .. }) = (lock_machine(), Fixtures::copy());
-    let _devnet = start_pruned_devnet(&workspace, "").0;
-    fs::remove_dir_all(workspace.get_path("net/payment-index")).unwrap();
+    let devnet = start_pruned_devnet(&workspace, "").0;
+    let (profile, path) =
+        (crate::reads::write_profile(&workspace, &devnet, 0), "member-0/profile.toml");
+    workspace.write_file(path, workspace.read_file(path) + "preferred_validator = 0\n");
     workspace.write_file("new.csv", "from,to,amount,reference\n0,1,77,NEW\n");
-    workspace.expect_json(0, "submit --cluster net --transfers new.csv --timeout 300");
+    workspace.expect_json(0, &format!("submit {profile} --transfers new.csv --timeout 300"));
 }
 
 #[test]

@@ -16,7 +16,7 @@ use tokio::runtime::Runtime;
 use super::write_profile;
 use crate::epochs::{CLUSTER, submit_transfer};
 use crate::gateway::{Caller, connect_caller};
-use crate::harness::{Devnet, Process, Workspace, lock_machine, wait_until};
+use crate::harness::{Devnet, Process, Workspace, find_free_ports, lock_machine, wait_until};
 
 const PROFILE_PATH: &str = "member-0/profile.toml";
 
@@ -333,7 +333,18 @@ fn own_validator_changes_no_page_of_a_gateway_while_the_others_are_down() {
 #[ignore = "known failure: three witnesses confirm a page, although four of 13 validators may be faulty"]
 fn own_validator_and_three_witnesses_of_thirteen_change_no_past_balance() {
     let (_machine, workspace) = (lock_machine(), Workspace::new());
-    let devnet = workspace.start_devnet_of_size(13, "--accounts 13");
+    // It needs two adjacent blocks of ports.
+    let mut blocks = Vec::new();
+    let port = loop {
+        blocks.push(find_free_ports(16).unwrap());
+        if let Some(port) = blocks.iter().find(|&port| blocks.contains(&(port + 16))) {
+            break port;
+        }
+    };
+    let command = format!("devnet --dir net --validators 13 --accounts 13 --base-port {port}");
+    let mut process = workspace.start_command(&command);
+    process.wait_for_ready_line();
+    let devnet = Devnet::new(&workspace, process);
     let (height, profile) = (pay_reference(&workspace), write_profile(&workspace, &devnet, 0));
     let liars = [0, 1, 2, 3].map(|it| LyingValidator::start_proxy(devnet.get_field(it, "api_url")));
     let urls = Vec::from_iter((0..13).map(|index| liars.get(index).map_or("", |it| &it.url)));

@@ -248,7 +248,7 @@ fn run_ledger(workspace: &Workspace) -> Value {
     follow_ledger(workspace, genesis_root, url);
     let verify =
         format!("verify --genesis-root {genesis_root} trade.receipt --bundle audit.bundle");
-    workspace.expect_json(2, &format!("{verify} --url {url} --save-path history.path"));
+    workspace.expect_json(0, &format!("{verify} --url {url} --save-path history.path"));
     let export = "history export --config net/validator-0/node.toml --output history.archive";
     workspace.expect_json(0, export);
     let receipt =
@@ -269,9 +269,7 @@ fn run_ledger(workspace: &Workspace) -> Value {
 }
 
 fn record_commands(workspace: &Workspace, commands: impl IntoIterator<Item = String>) -> Value {
-    let run_command = |command: String| {
-        (command.clone(), workspace.expect_json(super::get_exit_code(&command), &command))
-    };
+    let run_command = |command: String| (command.clone(), workspace.expect_json(0, &command));
     commands.into_iter().map(run_command).collect::<Map<_, _>>().into()
 }
 
