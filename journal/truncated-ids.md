@@ -18,6 +18,7 @@ The first case is the truly ambiguous one. The second also refuses `rent_may` af
 Release 0.5.0 recorded no length, so its payments match such a row for 65 days. For that long, the last id of each of its requests [counts as possibly cut](bugs/upgraded-index-lacks-truncated-id.md).
 
 `--skip-paid` counts such a row as paid only if the earlier file ended in the same id. Otherwise it holds the row, since `rent_12` may have been cut to a paid `rent_1`.
+If the paid file itself ended in `rent_1`, the cut row has the bytes of a repeat of that row, and counts as paid. Holding it would hold that row in every repeat by a program that joins its lines, so this is a limit.
 
 | Option | Why not |
 | --- | --- |
