@@ -407,3 +407,16 @@ Five pairs had shown a p99 that was 20 to 45 ms above that of 798aa2b0. Two late
 The run of 12 minutes missed three aims: two honest leaders lost their terms after the power loss, honest links were paused, and a site that was cut off needed 13 to 17 s.
 Each now has a fix that only the simulator or a unit test has shown. Do they hold on 400 real validators? The same five faults run again on the full bed, because the budgets and the number of reports depend on its size.
 Then a quarter of the large bed takes rising rates of single requests, which gives the capacity that the earlier overload lacked.
+
+### Twelve minutes at c01fc346
+
+400 validators, all on AVX2. [The manual](../docs/performance.md#results) has the figures. The ledger saved 21,398,373 of 21,600,000 transfers, and one load host's clients refused the others in the power loss and the partition of two sites.
+The replay equalled the balances of all 20 validators that were read, and no process exited by itself.
+
+- **The successor kept its term after the power loss,** with no complaint of an overdue report. It was the validator that had lost its term first in the earlier run, and it got 614 notices instead of 11,142.
+  The only other change of leader followed the partition in which no side had a quorum.
+- **No status showed a paused link,** against 22 validators that logged one before.
+- **The cut-off site still misses its 10 s,** with a median of 13.7 s, as before. The earlier request for a sync gained nothing that this run shows. [The rest is CPU time](bugs/first-state-sync-asks-only-the-cut-off-site.md).
+- **Four validators were far later than the others.** They were the pairs on two hosts that lost 1.6 and 1.9 of their 4 vCPUs to steal, and needed 44 to 60 s. A third pair, with little steal, needed 45 s after its wipe.
+- **Without faults, p99 was 407 ms under the first successor, and 468 ms under the second,** whose host had 0.7 idle vCPUs. The earlier run had 394 ms on other hosts, and no run alternated with this one, so it shows neither a gain nor a cost.
+- **The median validator's memory stayed under 500 MiB,** and from the eighth minute on four in five were under 490. About a tenth hold a prover.

@@ -13,4 +13,4 @@ With eight relays, each sends its burst of 500 kB in under a second. Shards that
 Two other ways were rejected on paper. Handing the old replica's certificate to the new one covers no sync across a seal, and would keep a validator without a quorum from serving reads.
 A rate of free frames for any validator that lags would let a faulty third repeat valid shards at hundreds of MB a second.
 
-**Test.** `b4_first_shards_of_later_heights_are_free_until_a_replica_knows_the_certified_height`, which fails without the fix.
+**Test.** `b4_first_shards_of_later_heights_are_free_until_a_replica_knows_the_certified_height`, which fails without the fix. [A second run](../time-budget.md#twelve-minutes-at-c01fc346) of the same faults paused no link.
