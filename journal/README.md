@@ -128,6 +128,8 @@ time. The current rules and figures are in [docs/](../docs), and [bugs/](bugs/RE
 - [The state of a profile](profile-state.md)
 - [What a read falls back to](read-verification.md)
 - [A member's window, in cost](member-window.md)
+- [Leads about operators' procedures](operator-leads.md)
+- [A last id without a line ending](truncated-ids.md)
 
 ## Measurements
 

@@ -574,3 +574,59 @@ Each entry has one bug: its trigger, its cause and the fix. An entry describes t
 - [Repeating a creation that had renewed a mandate left it live](restart-repeat-of-renewal-revives-mandate.md)
 - [Two sites that have adopted one label never part](sites-keep-a-shared-label.md)
 - [An upgraded index trusts the member's validator for earlier keyed payments](upgraded-index-trusts-own-validator.md)
+- [An abandoned restart raised every later range of retired accounts](abandoned-restart-raises-later-ranges.md)
+- [The check of a repeated key read another token's discarded result](discarded-record-ignores-token-namespace.md)
+- [A dry run predicted a repeat that the gateway then refused](dry-run-ignores-discarded-rejection.md)
+- [An equal paid row hid a discarded rejection](equal-paid-row-hides-discarded-rejection.md)
+- [Two equal payments hid all subtotals](equal-rows-hide-subtotals.md)
+- [A validator that had fetched its batches reported too small an aggregation lag](fetched-batches-hide-aggregation-lag.md)
+- [After a partition, the first state sync asked only the site that was cut off](first-state-sync-asks-only-the-cut-off-site.md)
+- [The repeat of a held request got 503 `overloaded`, and then executed](held-request-gets-overloaded.md)
+- [A trickled response extended any timeout by 70 s](known-k101-trickle-extends-timeout.md)
+- [Without a witness, the own validator altered statements, searches and past balances](known-k13-own-validator-alters-unproved-reads.md)
+- [`verify` passes an audit of a receipt whose operations it has not proved](known-k67-verify-passes-unproved-receipt.md)
+- [A mirror and an audit missed keys that paid twice](known-k96-repeated-keys-unnoticed.md)
+- [A mirror read its archives only at its start](leads-mirror-reads-archives-once.md)
+- [`history verify` failed on separately named archives after a restart](leads-separate-archives-fail-after-restart.md)
+- [A batcher that was idle during a restart paid on top of discarded results](library-idle-batcher-pays-after-restart.md)
+- [A call without a key counted as keyed beside a keyed call](library-keyless-call-counts-as-keyed.md)
+- [A look-up showed a run's number of rows to a token without its accounts](lookup-shows-row-count-of-other-run.md)
+- [A mirror whose search for repeated keys failed reported none, and no failing task](mirror-hides-failing-key-search.md)
+- [A seal of an earlier branch turned off the approvers' check of an index](old-seal-waives-index-check.md)
+- [One validator could use up the leader's credits](one-validator-uses-up-credits.md)
+- [With `--gateway-state`, an approval skipped the unreadable state of the supplied unit](operator-approve-skips-unreadable-gateway-state.md)
+- [A prune wrote format 6 into the directory of a running 0.5.0](operator-prune-converts-earlier-data-dir.md)
+- [The repeats after a restart paid a rejected transfer and its retry](operator-repeated-rejected-key-pays-twice.md)
+- [After a restart, the retry of a saved opening opened the retired numbers](operator-saved-opening-refused-after-restart.md)
+- [After a short outage, the own validator was asked alone for two minutes](outage-disables-witnesses.md)
+- [A power loss dropped the call log's lines for paid calls](power-loss-drops-call-log-lines.md)
+- [Once the heights of version 0.1.0 were pruned, a new host paid no file](pruned-release-1-heights-stop-files.md)
+- [The search for replaced quotas gave up](reads-quota-search-gives-up.md)
+- [A validator paused its honest relays just after a state sync](rebuilt-replica-pauses-relays.md)
+- [The receipt of an end named a grant that it had not ended](receipt-names-other-ended-grant.md)
+- [A repeated key revived a lock that the quorum had ended](repeated-key-undoes-quorums-end.md)
+- [A repeated lock renewed its predecessor, whose repeated end then freed the collateral](repeated-lock-renews-its-predecessor.md)
+- [Repeats revived every ended grant of rules version 2](repeated-version-2-grant-stays-live.md)
+- [The repeat of a discarded rerun paid a row that it had reported as rejected](rerun-repeats-kept-rejection.md)
+- [A resumed call in a token's namespace paid beside its retry](resumed-namespaced-key-pays-twice-after-discarding-restart.md)
+- [A gateway resumed a file whose check a restart had discarded](resumed-run-pays-twice-after-discarding-restart.md)
+- [A snapshot after a restart stopped its validator](snapshot-omits-unopened-count.md)
+- [An archivist can claim archives that it lacks](storage-archivist-claims-absent-archives.md)
+- [A validator that relies on archivists did not free a full disk](storage-attested-prune-waits-on-full-disk.md)
+- [A backup exited with 0 without the heights that were pruned between two runs](storage-backup-skips-pruned-heights.md)
+- [A step of all clocks pruned recent history](storage-clock-step-prunes-early.md)
+- [A deleted file of evidence went unnoticed](storage-deleted-evidence-unnoticed.md)
+- [A first archive that was deleted before the first manifest went unnoticed](storage-deleted-first-archive-unnoticed.md)
+- [Look-ups stalled admission after a state sync and during a backfill](storage-lookup-stalls-admission.md)
+- [A pruned mirror accepted archives that lacked its heights](storage-mirror-accepts-incomplete-archives.md)
+- [A refill from an archive of discarded heights stopped the validator](storage-refill-of-discarded-heights-stops-validator.md)
+- [A state sync of several passes postponed the next snapshot](storage-sync-postpones-snapshot.md)
+- [A wiped validator took an absent volume for a new directory](storage-wiped-validator-forgets-volumes.md)
+- [After a restart, a repeated file paid a rejected row beside its retry](submit-repeats-discarded-rejected-row.md)
+- [A restart that repaired the time gave a repeated grant another id](time-repair-changes-repeated-grant-id.md)
+- [One token's large calls got every other token's payments refused](token-fills-send-window.md)
+- [A complete file that ended in `id` without a line ending was refused](unterminated-last-id-refuses-complete-file.md)
+- [An index of 0.5.0 lost the mark of a truncated id](upgraded-index-lacks-truncated-id.md)
+- [A wiped gateway answered 410 for 7 s after its validator was ready](wiped-gateway-answers-410-after-its-validator-is-ready.md)
+- [A wiped validator that started before its clock was set pruned nothing for 65 days](wiped-validator-with-slow-boot-clock-never-prunes.md)
+- [One faulty witness denied the history that only the own validator keeps](witness-denies-own-history.md)
