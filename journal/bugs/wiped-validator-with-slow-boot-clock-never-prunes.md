@@ -8,4 +8,6 @@
 
 **Fix.** A node records no step until it has a batch, and its clock has reached the newest one.
 
-**Test.** `correction_of_a_slow_clock_delays_no_prune_of_a_wiped_or_restored_validator`.
+**Open.** A slow clock that is later than the stored history, as after a restore. Its correction looks like a step of all clocks, and keeping the history is the safe choice.
+
+**Test.** `correction_of_a_slow_clock_delays_no_prune_of_a_wiped_or_restored_validator`. The known failure is `correction_of_a_clock_between_the_backup_and_the_present_delays_no_prune`.

@@ -4,7 +4,7 @@
 use std::ops::{ControlFlow, Range};
 
 use rangemap::RangeSet;
-use silverbrook_types::EpochHistory;
+use silverbrook_types::{EpochHistory, Height};
 
 use super::{BackupDefect, BackupState, list_held_heights, read_backup_state};
 use crate::disk::Directory;
@@ -24,7 +24,8 @@ pub(super) fn list_accounted_heights(backup: &Directory) -> Result<RangeSet<u64>
     let mut accounted = &held | &history.list_pruned();
     // A first backup starts with the heights that the validator keeps.
     let is_first = read_backup_state(backup)? == Some(BackupState::Incomplete);
-    accounted.insert(0..held.first().filter(|_| !is_first).map_or(u64::MAX, |first| first.end));
+    accounted
+        .insert(0..if is_first { u64::MAX } else { held.first().map_or(1, |first| first.end) });
     Ok(accounted)
 }
 
@@ -69,7 +70,8 @@ pub(super) fn copy_skipped_heights(
             tracing::warn!(%error, "cannot copy the pruned heights from {}", path.display());
         }
     }
-    backup.rewrite_pruned_gaps()
+    let first_stored = backup.log.get_stored().first().map_or(1, |heights| heights.start);
+    backup.set_first_height(backup.get_first_height().min(Height(first_stored)))
 }
 
 pub(super) fn list_skipped_defects(backup: &History) -> Result<Vec<BackupDefect>> {

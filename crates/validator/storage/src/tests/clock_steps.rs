@@ -67,3 +67,9 @@ fn correction_of_a_slow_clock_delays_no_prune_of_a_wiped_or_restored_validator()
         assert_eq!(first_height, Height(35), "start at height {start_height}");
     }
 }
+
+#[test]
+#[ignore = "known failure: the correction of a slow clock that is later than the history counts as a step ahead"]
+fn correction_of_a_clock_between_the_backup_and_the_present_delays_no_prune() {
+    assert_eq!(prune_after_readings(5, &[(0, 10), (0, 45)], 45), Height(35));
+}

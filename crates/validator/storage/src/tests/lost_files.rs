@@ -60,13 +60,14 @@ fn pruning_of_attested_heights_frees_a_full_disk_whose_own_log_lags() {
 #[test]
 fn heights_that_are_pruned_between_two_backups_come_from_the_archives_or_fail_the_backup() {
     let ledger = Ledger::generate(100, 2);
-    for has_archives in [true, false] {
-        let (source, backup) = (Validator::new(&ledger, 1..21, 20), TempDir::new().unwrap());
+    for (has_archives, height) in itertools::iproduct!([true, false], [20, 0]) {
+        let (source, backup) =
+            (Validator::new(&ledger, 1..height + 1, height), TempDir::new().unwrap());
         let (data, archives) = (source.directory.path(), source.archives.path());
         let create = || create_backup(data, &ledger.epochs, backup.path(), Duration::ZERO);
         let verify = || verify_backup(backup.path(), &ledger.epochs, IGNORE_PROGRESS);
         create().unwrap();
-        ledger.finalize(&source.storage, 21..=100);
+        ledger.finalize(&source.storage, height + 1..=100);
         source.write_checkpoint(100);
         assert_eq!(source.archive_and_prune(PRUNE_ALL).first_height, Height(87));
         if !has_archives {
@@ -77,7 +78,10 @@ fn heights_that_are_pruned_between_two_backups_come_from_the_archives_or_fail_th
                 let message = result.unwrap_err().to_string();
                 assert!(message.contains("were pruned before it copied them"), "{message}");
             }
-            assert!(verify().unwrap().pruned_heights > 0);
+            let verified = verify().unwrap();
+            assert!(
+                verified.pruned_heights > 0 || height == 0 && verified.first_height > Height(1)
+            );
             assert_eq!(restore_heights(&ledger, backup.path()).0, 100);
             fs::rename(moved_path, path).unwrap();
         }
