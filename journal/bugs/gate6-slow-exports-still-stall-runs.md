@@ -9,6 +9,6 @@ There are at most 16 files, and only while the disk has space for 17. Writing ev
 
 Sharing one table among exports was rejected by reading: past heights differ at will, and under the main load a table drifts by an estimated third within an export's 45 s. An earlier abort would fail readers on slow links.
 
-**Limit.** Eighteen members that read slowly, or two on a nearly full disk, still make others queue as before.
+**Limit.** Eighteen members that read slowly, or two on a nearly full disk, still make others queue as before. `eighteen_unread_exports_do_not_delay_another` shows it.
 
 **Tests:** `two_unread_exports_do_not_delay_a_third`, `slow_body_moves_to_a_file_for_a_waiting_call_and_stays_complete`.

@@ -161,11 +161,17 @@ fn grant_query_with_too_many_keys_is_refused_before_it_waits() {
 
 #[test]
 fn two_unread_exports_do_not_delay_a_third() {
-    assert_eq!(count_complete_exports(), 3, "the third export waited for another's deadline");
+    assert_eq!(count_complete_exports(3), 3, "the third export waited for another's deadline");
 }
 
-/// Starts an export for each of three members, expects status 200, and only then reads the bodies.
-fn count_complete_exports() -> usize {
+#[test]
+#[ignore = "known failure: 16 files and 2 permits are in use, so the next export waits for a deadline"]
+fn eighteen_unread_exports_do_not_delay_another() {
+    assert_eq!(count_complete_exports(19), 19);
+}
+
+/// Starts `count` exports, the first three as members, expects status 200, and only then reads the bodies.
+fn count_complete_exports(count: usize) -> usize {
     let mut cluster = Cluster::create_with_accounts(3, 100_000);
     (0..3).for_each(|index| cluster.start_node(index));
     cluster.wait_until_ready(0);
@@ -175,9 +181,15 @@ fn count_complete_exports() -> usize {
         // With this window, an unread response keeps its permit until its deadline.
         let builder = reqwest::Client::builder().no_proxy().http2_prior_knowledge();
         let http = builder.http2_initial_stream_window_size(1024).build().unwrap();
-        let start_export = |member: usize| http.get(&url).bearer_auth(tokens[member]).send();
+        let start_export = |member: usize| {
+            tokens
+                .get(member)
+                .into_iter()
+                .fold(http.get(&url), |call, it| call.bearer_auth(it))
+                .send()
+        };
         let mut unread_responses = Vec::new();
-        for member in 0..3 {
+        for member in 0..count {
             let response = start_export(member).await.unwrap();
             assert_eq!(response.status(), 200, "member {member}");
             unread_responses.push(response);

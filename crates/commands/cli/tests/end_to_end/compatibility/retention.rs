@@ -12,6 +12,7 @@ use crate::epochs::rotate_key;
 use crate::gateway::runs::{expect_refusal, post_run};
 use crate::gateway::{CREATE, RESTART, start_gateway, start_gateway_in};
 use crate::harness::{Devnet, Workspace, lock_machine, wait_until};
+use crate::reads::liars::{Lie, LyingValidator};
 use crate::storage::install_restart_with_options;
 
 const TRANSFER: &str = "transfer --cluster net --from 0 --to 1 --amount 5 --timeout 300";
@@ -188,6 +189,22 @@ fn new_host_pays_a_file_after_the_heights_of_release_1_are_pruned() {
     workspace.write_file(path, workspace.read_file(path) + "preferred_validator = 0\n");
     workspace.write_file("new.csv", "from,to,amount,reference\n0,1,77,NEW\n");
     workspace.expect_json(0, &format!("submit {profile} --transfers new.csv --timeout 300"));
+}
+
+#[test]
+#[ignore = "known failure: nothing proves the pruned heights of release 1, so the own log is trusted"]
+fn pruned_payment_of_release_1_that_the_own_validator_omits_is_not_paid_again() {
+    let (_machine, Fixtures { workspace, .. }) = (lock_machine(), Fixtures::copy());
+    let devnet = start_pruned_devnet(&workspace, "").0;
+    workspace.write_file("paid.csv", "from,to,amount,reference\n0,1,250,7001\n");
+    for lie in [Lie::None, Lie::OmitsEntries] {
+        _ = fs::remove_dir_all(workspace.get_path("member-0"));
+        let (validator, profile) = LyingValidator::start(&workspace, &devnet, 0);
+        *validator.lie.lock() = lie;
+        let output =
+            workspace.run_command(&format!("submit {profile} --transfers paid.csv --timeout 300"));
+        assert_eq!(output.code, 2, "{lie:?}: {}", output.stdout);
+    }
 }
 
 #[test]

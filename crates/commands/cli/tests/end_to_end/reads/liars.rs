@@ -22,7 +22,7 @@ const PROFILE_PATH: &str = "member-0/profile.toml";
 
 /// What the validator does on the routes that have a proof. Each lie also alters its JSON answers.
 #[derive(Clone, Copy, Debug)]
-enum Lie {
+pub enum Lie {
     None,
     OnlyJson,
     /// This and the next only on the routes whose path contains the text.
@@ -32,11 +32,12 @@ enum Lie {
     RefusesQuery(&'static str),
     /// Ends each JSON page after its first entry, as a validator with slower storage may.
     ShortensPages,
+    OmitsEntries,
 }
 
-struct LyingValidator {
+pub struct LyingValidator {
     url: String,
-    lie: Arc<Mutex<Lie>>,
+    pub lie: Arc<Mutex<Lie>>,
     /// The calls that it has refused, or whose proof it has altered.
     lie_count: Arc<AtomicUsize>,
     _runtime: Runtime,
@@ -44,7 +45,7 @@ struct LyingValidator {
 
 impl LyingValidator {
     /// Also returns the option for a profile of member 0 that prefers this validator, which has `index`.
-    fn start(workspace: &Workspace, devnet: &Devnet, index: usize) -> (Self, String) {
+    pub fn start(workspace: &Workspace, devnet: &Devnet, index: usize) -> (Self, String) {
         let target = devnet.get_field(index, "api_url");
         let (validator, profile) = (Self::start_proxy(target), write_profile(workspace, devnet, 0));
         let text = workspace.read_file(PROFILE_PATH).replace(target, &validator.url);
@@ -90,6 +91,9 @@ async fn forward_call(
         (Ok(mut page), _) if status.is_success() => {
             match lie {
                 Lie::ShortensPages => shorten_page(&mut page),
+                Lie::OmitsEntries => {
+                    page.get_mut("entries").into_iter().for_each(|it| *it = json!([]))
+                }
                 _ => forge_page(&mut page),
             }
             body = page.to_string().into();

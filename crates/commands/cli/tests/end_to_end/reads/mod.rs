@@ -4,7 +4,7 @@ mod addresses;
 mod archives;
 mod audits;
 mod forgeries;
-mod liars;
+pub mod liars;
 mod mirror;
 mod quotas;
 pub mod requests;
