@@ -119,7 +119,8 @@ pub(crate) fn plan_run(
     }
     plan.skip_matches(index, file, &unpaid, &matches)?;
     plan.assign_keys(file, run, &paid);
-    let discarded = index.list_discarded_rejections(run.id)?;
+    // The repeat of a file without a name starts another run.
+    let discarded = index.list_discarded_rejections(intent.name.as_ref().map(|_| run.id))?;
     let repeated = file.payments.iter().zip(&plan.keys).filter(|&(payment, &key)| {
         discarded.contains(&(Some(key), payment.contents))
             && !plan.is_paid(payment)

@@ -188,7 +188,12 @@ impl State {
                     {
                         self.client.record_credited_accounts(call.as_ref(), &record.outcomes);
                     }
-                    let store = self.persist_record(record);
+                    let store = async {
+                        if let CallState::Pending(call) = &handle.state {
+                            self.keep_early_result(call.submission(), record).await;
+                        }
+                        self.persist_record(record).await
+                    };
                     tokio::time::timeout(timeout.max(MIN_CONFIRMATION_TIMEOUT), store)
                         .await
                         .ok()?;

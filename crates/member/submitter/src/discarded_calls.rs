@@ -4,13 +4,14 @@
 //! discarded result that a repeat could exceed: a rejection, which the caller may have retried under a new key,
 //! and a grant, whose repeated ends name its id.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use silverbrook_api::{GrantCursor, GrantRole};
 use silverbrook_client::ClientError;
 use silverbrook_types::{Denial, GrantId, GrantKey, Height, Operation, Outcome, Timeline};
 
-use crate::{CallRecord, Result, State, Submission, UnsentReason};
+use crate::{CallRecord, PendingCall, Result, State, Submission, UnsentReason};
 
 const READ_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -48,6 +49,25 @@ impl CallRecord {
 }
 
 impl State {
+    /// A receipt answers a call before the follower reads it, which an outage may prevent for good.
+    pub(crate) async fn keep_early_result(
+        self: &Arc<Self>,
+        submission: &Submission,
+        record: &Arc<CallRecord>,
+    ) {
+        if record.may_restrict_repeat()
+            && record.content_digest == submission.content_digest
+            && record.height > self.view.borrow().cursor.height
+        {
+            let (key, record) = (submission.key, record.clone());
+            let write =
+                self.run_blocking(move |state| state.cache.write_discarded_record(key, &record));
+            if let Err(error) = write.await {
+                _ = self.failure.set(error);
+            }
+        }
+    }
+
     /// Compares `submission` with the discarded call of its key, at `height` or a later one.
     pub(crate) async fn check_repeat(
         &self,
@@ -71,7 +91,24 @@ impl State {
             Some(record) if record.has_revocable_rejection() => {
                 RepeatCheck::Refused(UnsentReason::DiscardedRejection)
             }
+            Some(_) if self.has_earlier_pending_creation(submission) => RepeatCheck::Undecided,
             Some(record) => self.check_repeated_grants(submission, record.outcomes, height).await,
+        })
+    }
+
+    /// Whether a call that was accepted before `submission` may still create a grant on one of its accounts.
+    fn has_earlier_pending_creation(&self, submission: &Submission) -> bool {
+        let list_accounts = |submission: &Submission| {
+            let terms = submission.operations().iter().filter_map(Operation::get_grant_terms);
+            Vec::from_iter(terms.map(|terms| terms.account))
+        };
+        let (accounts, pending) = (list_accounts(submission), self.pending.lock());
+        let get_order = |call: &PendingCall| (call.accepted().accepted_ms, call.submission().key);
+        let Some(own_order) = pending.get(&submission.key).map(get_order) else { return false };
+        pending.values().any(|call| {
+            !call.is_resolved()
+                && get_order(call) < own_order
+                && list_accounts(call.submission()).iter().any(|it| accounts.contains(it))
         })
     }
 

@@ -175,13 +175,13 @@ impl Index {
         Ok(())
     }
 
-    /// See [`Self::keep_rejections_above`].
+    /// See [`Self::keep_rejections_above`]. Without `run`, those of all runs.
     pub(crate) fn list_discarded_rejections(
         &self,
-        run: RunId,
+        run: Option<RunId>,
     ) -> Result<HashSet<(Option<KeyDigest>, KeyDigest)>> {
-        let query = "SELECT value FROM discarded_rejections WHERE run = ?";
-        Ok(self.list_values(query, [run.0])?.into_iter().collect())
+        let query = "SELECT value FROM discarded_rejections WHERE ?1 IS NULL OR run = ?1";
+        Ok(self.list_values(query, [run.map(|id| id.0)])?.into_iter().collect())
     }
 
     /// Under rules version 1, an attempt from a discarded height can still execute above `height`.

@@ -167,6 +167,16 @@ async fn repeat_after_a_restart_refuses_only_the_rejected_one_of_two_equal_rows(
 }
 
 #[tokio::test(start_paused = true)]
+async fn repeat_of_a_run_without_a_name_refuses_its_discarded_rejection() {
+    let (host, text) = (Host::new(), format_file("0,4,1,Fee\n0,99,5,INV-1"));
+    let height = host.ledger.get_height();
+    host.submit_file(" --allow-partial", &text).await.unwrap();
+    host.ledger.restart_at(height);
+    let refusal = host.submit_file(" --allow-partial", &text).await.unwrap_err();
+    assert!(refusal.contains("1 of 2 rows were rejected"), "{refusal}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn repeat_of_a_discarded_rerun_refuses_a_row_whose_rejection_is_kept() {
     let (host, command) = (Host::new(), "a --allow-partial");
     let text = format_file("0,4,1,Fee\n0,99,5,INV-1\n0,98,6,INV-2");

@@ -72,7 +72,7 @@ enum Table {
     KeylessHistory,
     /// The time prefix below which keys were examined for dropping their results.
     DropCursor,
-    /// Key digest to the [`CallRecord`] that a restart has discarded, if that may restrict a repeat.
+    /// Key digest to the [`CallRecord`] that a restart has discarded, or may discard before it is in `Records`, if that may restrict a repeat.
     Discarded,
 }
 
@@ -187,6 +187,11 @@ impl KeyCache {
         self.read_value(Table::Discarded, &key.0)
     }
 
+    /// For a result that the follower has yet to store. [`Self::append_records`] removes it.
+    pub(super) fn write_discarded_record(&self, key: KeyDigest, record: &CallRecord) -> Result<()> {
+        Ok(self.entries.insert(Table::Discarded.encode_key(&key.0), encode(record))?)
+    }
+
     pub(super) fn read_sum(&self, budget: Budget) -> Result<u64> {
         Ok(self.read_total(budget)?.sum)
     }
@@ -197,10 +202,14 @@ impl KeyCache {
         records: &[(KeyDigest, CallRecord)],
         cursor: &mut LaneCursor,
     ) -> Result<()> {
-        let updates = (select_latest_records(records).into_iter())
+        let latest = select_latest_records(records);
+        let restricting = latest.iter().filter(|(_, record)| record.may_restrict_repeat());
+        let removals = restricting.map(|(key, _)| (Table::Discarded.encode_key(&key.0), None));
+        let updates = (latest.iter().copied())
             .map(|(key, record)| {
                 (Table::Records.encode_key(&key.0), Some(self.encode_record(key, record)))
             })
+            .chain(removals)
             .chain(self.compute_totals(records)?.map(Total::create_update));
         self.write_with_cursor(updates.collect(), cursor)
     }

@@ -154,6 +154,44 @@ fn repeated_file_pays_no_row_that_the_discarded_heights_had_rejected() {
 }
 
 #[test]
+fn gateway_sends_the_repeat_of_a_lock_only_after_an_earlier_one_on_its_account() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let (mut devnet, _) = start_with_backup(&workspace);
+    let (gateway, caller) = start_gateway(&workspace, CREATE);
+    let expires_at = (Timestamp::now() + SignedDuration::from_hours(48)).to_string();
+    let body = json!({ "account": 4, "grantee": 2, "expires_at": expires_at, "is_locked": true });
+    let id = caller.post_json("/v1/grants", "first", &body)["results"][0]["grant_id"].take();
+    let end = format!("grant end {CLUSTER} --member 2 --grant-id {}", id.as_str().unwrap());
+    workspace.expect_json(0, &end);
+    caller.post_json("/v1/grants", "second", &body);
+    drop(gateway);
+    restart_from_backup(&workspace, &mut devnet);
+
+    let (_gateway, caller) = start_gateway(&workspace, RESTART);
+    caller.wait_until_ready();
+    caller.post_once("/v1/grants?wait_ms=0", "first", &body);
+    let second = caller.post_once("/v1/grants?wait_ms=60000", "second", &body);
+    assert_ne!(second["results"][0]["grant_id"], id, "{second}");
+}
+
+#[test]
+#[ignore = "known failure: a held row leaves no record, and the debit that it matched is discarded"]
+fn repeated_file_pays_no_row_that_it_had_held_for_a_debit() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let (mut devnet, _) = start_with_backup(&workspace);
+    let id = give_grant(&workspace, 1, false);
+    let debit =
+        format!("--member 0 --grant-id {id} --from 1 --to 0 --amount 500 --reference INV-2");
+    workspace.expect_json(0, &format!("transfer {CLUSTER} {debit}"));
+    workspace.write_file("rows.csv", "from,to,amount,reference\n1,2,5,INV-1\n1,0,500,INV-2\n");
+    let submit = format!("submit {CLUSTER} --transfers rows.csv --key march --skip-paid");
+    assert!(workspace.run_command(&submit).stdout.contains(r#""paid_now":1,"#));
+    restart_from_backup(&workspace, &mut devnet);
+    let repeat = workspace.run_command(&submit).stdout;
+    assert!(!repeat.contains(r#""paid_now":2,"#), "{repeat}");
+}
+
+#[test]
 fn gateway_refuses_the_repeat_of_a_rejected_creation() {
     let (_machine, workspace) = (lock_machine(), Workspace::new());
     let (mut devnet, _) = start_with_backup(&workspace);
@@ -164,8 +202,6 @@ fn gateway_refuses_the_repeat_of_a_rejected_creation() {
     let body = json!({ "account": 4, "grantee": 2, "expires_at": expires_at, "is_locked": true });
     let rejection = caller.post_json("/v1/grants", "lock", &body);
     assert_eq!(rejection["results"][0]["status"], "grant_exists");
-    // The gateway's cache has a height once a later call is saved.
-    caller.post_json("/v1/accounts", "open", "");
     drop(gateway);
     restart_from_backup(&workspace, &mut devnet);
 
