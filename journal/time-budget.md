@@ -420,3 +420,22 @@ The replay equalled the balances of all 20 validators that were read, and no pro
 - **Four validators were far later than the others.** They were the pairs on two hosts that lost 1.6 and 1.9 of their 4 vCPUs to steal, and needed 44 to 60 s. A third pair, with little steal, needed 45 s after its wipe.
 - **Without faults, p99 was 407 ms under the first successor, and 468 ms under the second,** whose host had 0.7 idle vCPUs. The earlier run had 394 ms on other hosts, and no run alternated with this one, so it shows neither a gain nor a cost.
 - **The median validator's memory stayed under 500 MiB,** and from the eighth minute on four in five were under 490. About a tenth hold a prover.
+
+### Single requests and 30 million accounts at c01fc346
+
+A quarter of the small bed, not of the large one, on AVX-512. Each row is a new ledger, whose leader had 2 vCPUs and kept its term. Every replay agreed.
+
+| Offered requests a second | Saved | The leader's host: idle and stolen vCPUs of 4 |
+| --- | --- | --- |
+| 30,000 | 25,200 | 0.6; 0.2 |
+| 38,000 | All | 1.0; 0.1 |
+| 46,000 | 19,200 | 0.5; 0.4 |
+| 60,000 | 26,300 | 0.3; 1.3 |
+| 100,000 | 34,800 | 0.5; 0.2 |
+
+**The leader's host decides the capacity,** so these rows cannot give the share that survives an overload. One more ledger therefore took 20 s each of 20,000, 26,000, 32,000, 38,000, 44,000 and 50,000 a second, and then 60 s of 100,000.
+It saved 19,700, 19,300, 17,400, 17,900, 21,300 and 19,200, and then 22,500 to 23,100. So the throughput does not collapse. The latest refusal came after 5.01 s, which is the clients' limit of 5 s and their timer's delay.
+These capacities are below the 38,500 to 50,000 of earlier beds. No earlier build ran on these hosts, so a cost of the changes to reports is not excluded.
+
+With 30 million accounts and 30,000 transfers a second, three validators were wiped after 140 s. Two with 2 vCPUs were ready 35 and 38 s after their start, and one with 8 in another site after 43 s.
+The first pass of each sync took 29 to 34 s, and a second one under 5. All 7.8 million transfers were saved, with a p99 of 0.9 s. This run was not replayed.
