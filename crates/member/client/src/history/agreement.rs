@@ -58,7 +58,9 @@ impl HistoryReader {
         if let Some(proved) = prove_page.await? {
             return Ok(proved);
         }
-        let reader = Self { trusted_validator: None, ..self.clone() };
+        // If `page` replaces pruned heights, nothing is omitted by not waiting for a validator that is down.
+        let reports_omission = self.reports_omission || self.accepts_own_log;
+        let reader = Self { trusted_validator: None, reports_omission, ..self.clone() };
         match Box::pin(reader.read_first_page(path, is_prefix)).await {
             Err(ClientError::Pruned(_) | ClientError::UnconfirmedPruning { .. })
                 if self.accepts_own_log =>

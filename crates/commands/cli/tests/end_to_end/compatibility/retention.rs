@@ -188,7 +188,10 @@ fn new_host_pays_a_file_after_the_heights_of_release_1_are_pruned() {
         (crate::reads::write_profile(&workspace, &devnet, 0), "member-0/profile.toml");
     workspace.write_file(path, workspace.read_file(path) + "preferred_validator = 0\n");
     workspace.write_file("new.csv", "from,to,amount,reference\n0,1,77,NEW\n");
-    workspace.expect_json(0, &format!("submit {profile} --transfers new.csv --timeout 300"));
+    // A wait for the stopped validator would outlast the test.
+    devnet.kill_validators(&[3]);
+    let submit = format!("submit {profile} --transfers new.csv --timeout 3600");
+    workspace.start_command(&submit).expect_json(0);
 }
 
 #[test]
