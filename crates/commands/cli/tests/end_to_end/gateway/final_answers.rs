@@ -185,7 +185,7 @@ fn missed_key_names_the_run_that_submit_has_paid_late() {
     let query = format!("repeat=true&deadline={}", compute_deadline(-1));
     expect_refusal(&caller, "rent", &query, FILE, ["deadline_passed", "new key"]);
     workspace.expect_json(0, "submit --cluster net --transfers rows.csv --key rent");
-    expect_refusal(&caller, "rent", &query, FILE, ["request_conflict", "has paid 1 rows"]);
+    expect_refusal(&caller, "rent", &query, FILE, ["request_conflict", "names a run"]);
     let transfer = format!("{TRANSFER} --amount 5000 --reference INV-1 --key rent --repeat");
     workspace.expect_error(2, &transfer, "nothing was paid now");
 }
