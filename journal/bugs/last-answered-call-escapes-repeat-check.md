@@ -8,4 +8,6 @@
 
 **Limit.** A gateway that was stopped knows nothing of the calls of another, and a power loss can undo the write.
 
-**Test.** `gateway_refuses_the_repeat_of_a_rejected_creation`, which kills the gateway right after its answer. Without the fix, that fails only if the follower is late.
+The first attempt wrote it in a branch that a result from a receipt never takes. Its test and one run of the tester's script passed by luck.
+
+**Test.** `rejection_is_in_the_cache_before_its_answer`.

@@ -188,15 +188,16 @@ impl State {
                     {
                         self.client.record_credited_accounts(call.as_ref(), &record.outcomes);
                     }
-                    let store = async {
-                        if let CallState::Pending(call) = &handle.state {
-                            self.keep_early_result(call.submission(), record).await;
-                        }
-                        self.persist_record(record).await
-                    };
+                    let store = self.persist_record(record);
                     tokio::time::timeout(timeout.max(MIN_CONFIRMATION_TIMEOUT), store)
                         .await
                         .ok()?;
+                } else if let CallState::Pending(call) = &state
+                    && let Some(Resolution::Saved(record)) = call.get_resolution()
+                {
+                    // A stalled disk only delays the answer.
+                    let store = self.keep_early_result(call.submission(), record);
+                    _ = tokio::time::timeout(MIN_CONFIRMATION_TIMEOUT, store).await;
                 }
                 handle.convert_resolution(&state, &self.client)
             }

@@ -161,3 +161,35 @@ impl State {
         Ok(grant.filter(|grant| grant.account == key.account).map(|grant| grant.grant_id))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use silverbrook_mock_ledger::{Behaviour, create_transfer, start_ledger};
+    use silverbrook_types::Call;
+
+    use super::*;
+    use crate::{KeyCache, Resolution, Submitter, SubmitterConfig};
+
+    #[tokio::test(flavor = "multi_thread")]
+    async fn rejection_is_in_the_cache_before_its_answer() {
+        let (_ledger, client, signer) = start_ledger([Behaviour::Honest; 4]).await;
+        let directory = tempfile::tempdir().unwrap();
+        let cache = KeyCache::open(directory.path()).unwrap();
+        let submitter =
+            Submitter::start(client, signer, cache, SubmitterConfig::default()).unwrap();
+        for index in 0..20 {
+            let call =
+                Call { operations: vec![create_transfer(u64::MAX, false)], ..Call::default() };
+            let submission = Submission::new(&format!("key-{index}").parse().unwrap(), call);
+            let (key, cache) = (submission.key, &submitter.state.cache);
+            let handle = submitter.submit_call(submission).unwrap();
+            let resolution = submitter.wait_for_resolution(&handle, Duration::from_secs(60)).await;
+            assert!(
+                matches!(resolution, Some(Resolution::Saved(it)) if it.has_revocable_rejection())
+            );
+            // The follower replaces the first with the second in one write.
+            let early_record = cache.read_discarded_record(key).unwrap();
+            assert!(early_record.or(cache.read_record(key).unwrap()).is_some(), "key-{index}");
+        }
+    }
+}
