@@ -9,3 +9,5 @@
 The range was first a margin of 1,000, so a later number that no approver knew still got a new owner. It now covers all that the quotas allowed.
 
 **Tests.** `payment_to_a_discarded_account_reaches_no_new_owner`, `payment_to_a_discarded_account_that_no_approver_knows_reaches_no_new_owner`.
+
+**Open** if the proposer gives a `--retire-accounts` that is too small: `payment_to_a_discarded_account_beyond_the_retired_numbers_reaches_no_new_owner` is a known failure.

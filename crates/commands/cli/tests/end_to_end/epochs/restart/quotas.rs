@@ -131,3 +131,16 @@ fn refusal_on_circuit_1_names_the_quota_that_opens_a_range_above_every_quota() {
     apply_change(&workspace, "--set-quota 2=45");
     assert_eq!(open_account(&workspace, 2), 44);
 }
+
+#[test]
+#[ignore = "known failure: an account beyond --retire-accounts, which no approver knows, gets a new owner"]
+fn payment_to_a_discarded_account_beyond_the_retired_numbers_reaches_no_new_owner() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let (mut devnet, _) = start_with_backup(&workspace);
+    let [_, discarded] = [1, 2].map(|member| open_account(&workspace, member));
+    lose_later_heights(&workspace, &devnet);
+    submit_proposal(&workspace, &format!("{} --retire-accounts 1", format_proposal(0)));
+    complete_restart(&workspace, &mut devnet, CONSENT);
+    submit_transfer(&workspace, 0, "");
+    assert_ne!(open_account(&workspace, 0), discarded);
+}
