@@ -630,3 +630,9 @@ Each entry has one bug: its trigger, its cause and the fix. An entry describes t
 - [A wiped gateway answered 410 for 7 s after its validator was ready](wiped-gateway-answers-410-after-its-validator-is-ready.md)
 - [A wiped validator that started before its clock was set pruned nothing for 65 days](wiped-validator-with-slow-boot-clock-never-prunes.md)
 - [One faulty witness denied the history that only the own validator keeps](witness-denies-own-history.md)
+- [A stopped validator delayed a new host's first check by its whole timeout](down-validator-delays-first-check-of-release-1.md)
+- [The repeat of a `submit` without a name paid a discarded rejection](keyless-run-repeats-discarded-rejection.md)
+- [The repeat of a call that a gateway had answered just before the outage was not checked](last-answered-call-escapes-repeat-check.md)
+- [The repeat of a second lock renewed the first while that was in flight](pipelined-lock-renews-its-predecessor.md)
+- [The repeat of a `submit` that had sent no row is not refused](repeat-pays-run-that-sent-no-row.md)
+- [The repeat of `submit --skip-paid` pays a row that it had held for a debit](repeated-run-pays-row-held-for-a-debit.md)
