@@ -41,10 +41,11 @@ fn check_case_with(case: Case, options: &CaseOptions, max_p99_ms: u64) {
     );
 }
 
+/// The limit of 1,700 ms only guards against a regression. The next two tests have the target.
 #[test]
 fn third_that_crashes_or_sends_junk_proofs_has_no_honest_leader_replaced() {
-    check_case(Case::Crash, 1, u64::MAX);
-    check_case(Case::Attack(Kind::JunkProofs), 1, u64::MAX);
+    check_case(Case::Crash, 1, 1700);
+    check_case(Case::Attack(Kind::JunkProofs), 1, 1700);
 }
 
 #[test]
