@@ -35,3 +35,13 @@ On another it resigned at once, for a cause that was not traced. Marked test: `p
 | --- | --- | --- | --- | --- |
 | `crash` | 926; 926 | 0; 0 | 16; 16 | 0; 0 |
 | `flood` | 951; 951 | 0; 1 | 14; 15 | 5; 5 |
+
+With 400 validators, `case crash junk-proofs colluding --steal 100 --duration 20 --seeds 4 --library-clients`. The earlier figures are those recorded for the replica of c2ec05a7, and were not measured again.
+
+| Case | Settled p99, s | Longest wait, s | Seeds that miss G2 | G3 |
+| --- | --- | --- | --- | --- |
+| `crash` | 1.31 to 1.39, unchanged | 1.8 to 2.0, unchanged | 0; 0 | 3; 3 |
+| `junk-proofs` | 1.26 to 1.47; 1.33 to 1.58 | 2.5 to 3.4; 2.3 to 3.4 | 0; 0 | 4; 4 |
+| `colluding` | 1.35 to 1.64; 1.41 to 1.82 | 3.5 to 5.1; 3.7 to 4.5 | 1; 0 | 0; 0 |
+
+The settled p99 is higher on all eight seeds of the two attacks, by 29 to 290 ms. The cause was not traced.
