@@ -44,4 +44,4 @@ With 400 validators, `case crash junk-proofs colluding --steal 100 --duration 20
 | `junk-proofs` | 1.26 to 1.47; 1.33 to 1.58 | 2.5 to 3.4; 2.3 to 3.4 | 0; 0 | 4; 4 |
 | `colluding` | 1.35 to 1.64; 1.41 to 1.82 | 3.5 to 5.1; 3.7 to 4.5 | 1; 0 | 0; 0 |
 
-The settled p99 is higher on all eight seeds of the two attacks, by 29 to 290 ms. The cause was not traced.
+The settled p99 is higher on seven of the eight runs of the two attacks, by 29 to 290 ms, and 116 ms lower on the other. The cause was not traced.
