@@ -39,3 +39,16 @@ These are **single runs of a development build on a very busy machine**: all pro
 | Calls of 1,024 transfers | **Some payments failed** | At most 171 |
 
 The last two overload the ledger itself, and the other token's payments wait behind the same member's backlog. Floods of the validator and the mirror gave 1,521 to 2,066 ms, but in 13 of those 33 the starved flood got no response, which the script now counts as a miss.
+
+A release build of bb4b944d then ran three times on a quiet machine with 32 vCPUs, with 53 floods each. The first two runs lost about 300 vCPU-seconds to steal, and missed 11 and 3 floods. The third lost under 1, and missed 4.
+The 33 floods of the validator and the mirror ran three more times at d02cbdc4, without steal. The usual p99 was 190 ms.
+
+| Flooded route, in the runs without steal | Another caller's p99, ms | Miss |
+| --- | --- | --- |
+| Each of the validator and the mirror | At most 260 | None by latency |
+| The mirror's feed of a member | 190 | It grew by 346 to 394 MiB. A history path by evidence did so once, by 344 |
+| The mirror's statement as CSV | 190 | The flood got no response while it ran, so its share is unproved |
+| The gateway's calls of 1,024 transfers | **816**, and 988 and 1,941 with steal | Over twice the usual |
+| Each other of the gateway | At most 362 | None |
+
+No fix was tried for these three.
